@@ -13,8 +13,8 @@ use crate::{
     records::Records,
 };
 
-const BATCH_LINKS: usize = 128;
-const BATCHES_AT_ONCE: usize = 12;
+pub(crate) const BATCH_LINKS: usize = 128;
+pub(crate) const BATCHES_AT_ONCE: usize = 12;
 
 /// Each record, with the links to its children.
 type Fetched = Vec<(Encoded, Vec<Link>)>;

@@ -12,6 +12,7 @@
 mod data_file;
 mod fetch;
 mod folder;
+mod listing;
 mod manifest;
 mod name_changes;
 mod record;
@@ -56,10 +57,12 @@ pub struct Summary {
     pub missing: Vec<Missing>,
 }
 
-/// A pin or a job that could not be copied whole.
+/// Something that could not be copied whole.
 #[derive(Clone, Debug, Serialize)]
 pub struct Missing {
-    /// A handle, or a job's id.
+    /// What sort of thing it is.
+    pub kind: MissingKind,
+    /// A handle, a job's id, or the sort of setting.
     pub what: String,
     /// Whose it is.
     pub user: String,
@@ -67,6 +70,25 @@ pub struct Missing {
     pub name: String,
     /// What is wrong.
     pub reason: String,
+    /// For a job that is restored all the same, the handles of the outputs and logs that it lacks.
+    pub objects: Vec<String>,
+}
+
+/// What can be [`Missing`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum MissingKind {
+    Pin,
+    Job,
+    Setting,
+}
+
+impl Missing {
+    fn new(kind: MissingKind, what: &str, user: &str, name: &str, reason: &str) -> Self {
+        let [what, user, name, reason] = [what, user, name, reason].map(String::from);
+        Self { kind, what, user, name, reason, objects: Vec::new() }
+    }
 }
 
 /// Why a backup or a restore stopped.
@@ -83,6 +105,8 @@ pub enum Error {
     Busy(PathBuf),
     #[error("{} is the backup of another cluster, or of this one before it was restored; use a new folder", .0.display())]
     OtherCluster(PathBuf),
+    #[error("a forced recovery may have lost {1} pins or jobs of which {path} has the only copy; restore it, or back up into a new folder", path = .0.display())]
+    Ahead(PathBuf, usize),
     #[error("{} has no manifest, so it is not a backup, or its first run never finished", .0.display())]
     NoManifest(PathBuf),
     #[error("{} is damaged, so nothing can be restored from its folder; to back up into that again, delete this file", .0.display())]
@@ -105,7 +129,7 @@ impl Error {
         match self {
             Self::Cluster(error) => error.code(),
             Self::Io(..) | Self::DamagedNameChange(..) => "io",
-            Self::InUse(_) | Self::OtherCluster(_) => "folder_in_use",
+            Self::InUse(_) | Self::OtherCluster(_) | Self::Ahead(..) => "folder_in_use",
             Self::Busy(_) => "backup_busy",
             Self::NoManifest(_) => "no_backup",
             Self::DamagedManifest(_) | Self::Changed(_) => "backup_damaged",

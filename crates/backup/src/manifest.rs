@@ -11,7 +11,7 @@ use kiln_types::{FIRST_OPERATOR, Handle, JobId};
 use kiln_upgrade::FORMAT_VERSION;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Missing, Result, Summary, folder::Folder};
+use crate::{Error, Missing, MissingKind, Result, Summary, folder::Folder};
 
 const MAGIC: &str = "kiln-backup";
 
@@ -22,6 +22,9 @@ pub(crate) struct Manifest {
     pub authority: u64,
     /// Tells the cluster from others that have the same authority.
     pub origin: u64,
+    /// How many times each shard's recovery had been forced. Format 13 did not say.
+    #[serde(default)]
+    pub forcings: Vec<u64>,
     pub names: Vec<SavedName>,
     pub quotas: BTreeMap<String, u64>,
     pub shares: BTreeMap<String, SavedShare>,
@@ -53,6 +56,9 @@ enum Standing {
 pub(crate) struct SavedShare {
     pub weight: NonZeroU32,
     pub priority: i32,
+    /// Whether it came from the nodes' configuration, and not from a command.
+    #[serde(default)]
+    pub is_configured: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +92,9 @@ pub(crate) struct SavedRecord {
     pub name: Option<String>,
     pub ended_unix_us: u64,
     pub pages: Vec<PageHash>,
+    /// The format whose rule listed the pages' objects, from 14 on.
+    #[serde(default)]
+    pub format: u32,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -112,6 +121,13 @@ impl Manifest {
         }
     }
 
+    pub fn read_if_any(folder: &Folder) -> Result<Option<Self>> {
+        match Self::read(folder) {
+            Err(Error::NoManifest(_)) => Ok(None),
+            read => read.map(Some),
+        }
+    }
+
     pub fn write(&self, folder: &Folder) -> Result<()> {
         let body = serde_json::to_string(self).expect("plain data always encodes") + "\n";
         let text = format!("{}\n{body}", first_line(FORMAT_VERSION, &body));
@@ -131,13 +147,13 @@ impl Manifest {
     pub fn summary(&self, missing: Vec<Missing>) -> Summary {
         let people = self.names.iter().filter(|it| !it.is_node);
         let (revoked, users): (Vec<_>, _) = people.partition(|it| it.standing == Standing::Revoked);
-        let missing_pins = missing.iter().filter(|it| it.what.parse::<Handle>().is_ok()).count();
+        let count = |kind| missing.iter().filter(|it| it.kind == kind).count();
         Summary {
             taken_unix_ms: self.taken_unix_ms,
             users: users.len(),
             revoked: revoked.len(),
-            pins: self.pins.len() - missing_pins,
-            jobs: self.jobs.len() - (missing.len() - missing_pins),
+            pins: self.pins.len() - count(MissingKind::Pin),
+            jobs: self.jobs.len() - count(MissingKind::Job),
             live_jobs: self.live_jobs,
             missing,
             ..Summary::default()
@@ -181,20 +197,15 @@ impl From<&SavedName> for Enrolment {
 
 impl SavedPin {
     pub fn missing(&self, reason: &str) -> Missing {
-        let user = self.user.as_deref().unwrap_or(FIRST_OPERATOR).into();
-        Missing {
-            what: self.handle.to_string(),
-            user,
-            name: self.label.clone(),
-            reason: reason.into(),
-        }
+        let user = self.user.as_deref().unwrap_or(FIRST_OPERATOR);
+        Missing::new(MissingKind::Pin, &self.handle.to_string(), user, &self.label, reason)
     }
 }
 
 impl SavedJob {
     pub fn missing(&self, reason: &str) -> Missing {
         let name = self.record.as_ref().and_then(|it| it.name.clone()).unwrap_or_default();
-        Missing { what: self.job.to_string(), user: self.user.clone(), name, reason: reason.into() }
+        Missing::new(MissingKind::Job, &self.job.to_string(), &self.user, &name, reason)
     }
 }
 

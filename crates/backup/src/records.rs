@@ -78,8 +78,13 @@ impl Records {
         let mut this = Self { folder, files, places, draft, last_read };
         while let Some(done) = all.next().await {
             let (contents, name) = done.expect("reading a file does not panic");
-            let Contents { records, len_bytes, is_damaged } =
-                contents.map_err(Error::at(&data.join(&name)))?;
+            let Contents { records, len_bytes, is_damaged } = match contents {
+                // A restore does without it. A backup would delete it, though it may be sound.
+                Err(_) if this.folder.is_read_only => {
+                    Contents { is_damaged: true, ..Contents::default() }
+                }
+                contents => contents.map_err(Error::at(&data.join(&name)))?,
+            };
             for (label, offset_bytes) in records {
                 let place = Place::new(label, this.files.len(), offset_bytes);
                 this.places.entry(label.hash).or_insert(place);
@@ -88,6 +93,10 @@ impl Records {
             progress(len_bytes);
         }
         Ok(this)
+    }
+
+    pub fn folder(&self) -> &Folder {
+        &self.folder
     }
 
     pub fn damaged_files(&self) -> Vec<String> {
@@ -163,9 +172,9 @@ impl Records {
         data_file::read_record(&self.last_read.as_ref()?.1, label, place.offset_bytes)
     }
 
-    /// Copies the records that a walk has marked out of each file that is damaged, or is mostly
-    /// unmarked. Returns the names of the files that have all marked records, and their size.
-    pub fn compact(&mut self) -> Result<(BTreeSet<String>, u64)> {
+    /// Copies the records that a walk has marked out of each file that is damaged or, if it `frees_space`,
+    /// is mostly unmarked. Returns the names of the files that have all marked records, and their size.
+    pub fn compact(&mut self, frees_space: bool) -> Result<(BTreeSet<String>, u64)> {
         self.flush()?;
         let mut needed_bytes = vec![0; self.files.len()];
         for place in self.places.values().filter(|it| it.mark != Mark::Unseen) {
@@ -173,7 +182,7 @@ impl Records {
                 u64::from(place.stored_bytes) + size_of::<Label>() as u64;
         }
         let stays = |(file, needed_bytes): (&DataFile, u64)| {
-            !file.is_damaged && 2 * needed_bytes > file.len_bytes
+            !file.is_damaged && 2 * needed_bytes > if frees_space { file.len_bytes } else { 0 }
         };
         let stays = Vec::from_iter(self.files.iter().zip(needed_bytes).map(stays));
         let moves = self
@@ -196,10 +205,10 @@ impl Records {
         ))
     }
 
-    /// Call this only once the manifest needs no other files than `kept`.
-    pub fn delete_all_but(self, kept: &BTreeSet<String>) -> Result<()> {
-        Self::list(&self.folder)?.difference(kept).try_for_each(|name| {
-            let path = self.folder.data().join(name);
+    /// Call this only for files that the manifest on the disk does not need.
+    pub fn delete(folder: &Folder, names: &BTreeSet<String>) -> Result<()> {
+        names.iter().try_for_each(|name| {
+            let path = folder.data().join(name);
             fs::remove_file(&path).map_err(Error::at(&path))
         })
     }

@@ -1,7 +1,8 @@
 //! Brings a backup up to date with a running cluster.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
     path::Path,
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
@@ -10,21 +11,21 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use kiln_client::{AuditAction, Client};
 use kiln_format::Link;
-use kiln_objects::Pin;
 use kiln_protocol::{
-    JobGone,
-    backup::{ExportJob, ExportJobPins, ExportPins, ExportRegistry, ExportedJobPin},
+    backup::{ExportRegistry, ExportedJobPin, JobPage},
+    settings::UserShare,
     trust::REGISTRY_SHARD,
-    watch::JobLookupError,
 };
-use kiln_types::{Home, JobId, Object, ShardId};
+use kiln_types::{JobId, Object, ShardId};
+use kiln_upgrade::FORMAT_VERSION;
 use parking_lot::Mutex;
 
 use crate::{
     Error, Result, Summary,
     fetch::fetch,
     folder::Folder,
-    manifest::{Manifest, PageHash, SavedJob, SavedPin, SavedRecord, SavedShare},
+    listing::{self, Export, identify},
+    manifest::{Manifest, PageHash, SavedJob, SavedRecord, SavedShare},
     record::{Page, Record},
     records::Records,
 };
@@ -43,19 +44,56 @@ pub async fn save(
     if !client.is_operator() {
         return Err(kiln_client::Error::NotOperator.into());
     }
-    let taken_unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let (authority, origin) = identify(client).await?;
     let folder = Arc::new(Folder::open_to_write(path)?);
-    let mut manifest = match Manifest::read(&folder) {
-        Err(Error::NoManifest(_)) => Manifest::default(),
+    // What earlier runs left may be in the way, and so may the copies that compaction makes. Neither is
+    // needed for a whole backup, so a run that fills the disk is repeated without them.
+    let had_leftovers = !leftovers(&folder)?.is_empty();
+    let mut compacts = true;
+    loop {
+        let mut has_fetched = false;
+        let saved =
+            update(client, &folder, (is_quick, compacts), &mut has_fetched, &progress).await;
+        let is_full = |kind| matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        if !matches!(&saved, Err(Error::Io(_, error)) if is_full(error.kind())) {
+            return saved;
+        }
+        Records::delete(&folder, &leftovers(&folder)?)?;
+        if !(std::mem::take(&mut compacts) && (had_leftovers || has_fetched)) {
+            return saved;
+        }
+    }
+}
+
+/// The data files that the manifest does not need. Only a run that did not finish leaves any.
+fn leftovers(folder: &Folder) -> Result<BTreeSet<String>> {
+    let needed = BTreeSet::from_iter(Manifest::read_if_any(folder)?.unwrap_or_default().files);
+    Ok(&Records::list(folder)? - &needed)
+}
+
+async fn update(
+    client: &Client,
+    folder: &Arc<Folder>,
+    (is_quick, compacts): (bool, bool),
+    has_fetched: &mut bool,
+    progress: &impl Fn(&'static str, u64),
+) -> Result<Summary> {
+    let (path, taken_unix_ms) =
+        (&folder.path, UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+    let ((authority, origin), forcings) =
+        (identify(client).await?, listing::forcings(client).await?);
+    let mut manifest = match Manifest::read_if_any(folder)? {
         // Otherwise the nightly backup of a cluster that has lost its disks would empty the folder.
-        Ok(it) if (it.authority, it.origin) != (authority, origin) => {
+        Some(it) if (it.authority, it.origin) != (authority, origin) => {
             return Err(Error::OtherCluster(path.into()));
         }
-        earlier => earlier?,
+        earlier => earlier.unwrap_or_default(),
     };
+    match forgotten_count(client, &manifest, &forcings, taken_unix_ms).await? {
+        0 => {}
+        count => return Err(Error::Ahead(path.into(), count)),
+    }
     client.report(REGISTRY_SHARD, AuditAction::Backup, &kiln_client::path_label(path), "").await?;
-    let mut names = Records::list(&folder)?;
+    let mut names = Records::list(folder)?;
     names.extend(manifest.files.drain(..));
     let checking = |size_bytes| progress("checking", size_bytes);
     let mut records = Records::open(folder.clone(), names, !is_quick, &checking).await?;
@@ -63,7 +101,7 @@ pub async fn save(
     // What is missing after one pass may have been unpinned or moved meanwhile, or have another copy.
     for seeks_other_copies in [false, true] {
         let mut roots;
-        (manifest.pins, roots) = pins(client).await?;
+        (manifest.pins, roots) = listing::pins(client).await?;
         roots.extend(save_jobs(client, &mut manifest, &mut records).await?);
         roots.retain(|it| !records.is_whole(it.handle.hash));
         let links = links_to(client, roots, seeks_other_copies).await?;
@@ -73,18 +111,23 @@ pub async fn save(
             break;
         }
     }
-    let (files, stored_bytes) = records.compact()?;
+    records.flush()?;
+    *has_fetched = true;
+    let (files, stored_bytes) = records.compact(compacts)?;
     (manifest.taken_unix_ms, manifest.authority, manifest.origin) =
         (taken_unix_ms, authority, origin);
     manifest.files = files.iter().cloned().collect();
     // This comes last, so that the revocations are as late as they can be.
     save_settings(client, &mut manifest).await?;
-    if identify(client).await? != (authority, origin) {
+    if identify(client).await? != (authority, origin)
+        || listing::forcings(client).await? != forcings
+    {
         return Err(Error::OtherCluster(path.into()));
     }
-    manifest.write(&folder)?;
+    manifest.forcings = forcings;
+    manifest.write(folder)?;
     let damaged_files = records.damaged_files();
-    records.delete_all_but(&files)?;
+    Records::delete(folder, &(&Records::list(folder)? - &files))?;
     let pins = manifest.pins.iter().filter(|it| it.is_lost).map(|it| it.missing(LOST));
     let jobs = manifest.jobs.iter().filter(|it| it.is_lost).map(|it| it.missing(LOST));
     Ok(Summary {
@@ -95,14 +138,32 @@ pub async fn save(
     })
 }
 
-/// The cluster's authority and origin.
-async fn identify(client: &Client) -> Result<(u64, u64)> {
-    loop {
-        client.settings().await?;
-        if let Some(leader) = *client.leaders().watch(REGISTRY_SHARD).borrow() {
-            return Ok((client.credential().cluster_id(), leader.identity.origin));
-        }
+/// How many of the manifest's pins and jobs have gone early from a shard whose recovery has been forced
+/// since. The shard may have lost them, and then the backup has their only copy.
+async fn forgotten_count(
+    client: &Client,
+    manifest: &Manifest,
+    forcings: &[u64],
+    now_unix_ms: u64,
+) -> Result<usize> {
+    let changes = ShardId::all(forcings.len() as u16).zip(manifest.forcings.iter().zip(forcings));
+    let forced = BTreeSet::from_iter(changes.filter(|(_, (then, now))| then != now).map(|it| it.0));
+    if forced.is_empty() {
+        return Ok(0);
     }
+    let (pins, jobs) = (listing::pins(client).await?.0, listing::job_pins(client).await?);
+    let pins = BTreeSet::from_iter(pins.iter().map(|it| (it.handle, &it.user)));
+    let jobs = BTreeSet::from_iter(jobs.iter().map(|it| it.job));
+    let (count, age_ms) =
+        (forcings.len() as u16, now_unix_ms.saturating_sub(manifest.taken_unix_ms));
+    let pins = manifest.pins.iter().filter(|it| !pins.contains(&(it.handle, &it.user)));
+    let pins = pins.map(|it| (ShardId::of(&it.handle.hash, count), it.left_ms, it.is_lost));
+    let jobs = manifest.jobs.iter().filter(|it| !jobs.contains(&it.job));
+    let jobs = jobs.map(|it| (it.job.shard(count), it.left_ms, it.record.is_none()));
+    let is_early = |&(shard, left_ms, is_lost): &(_, Option<u64>, bool)| {
+        !is_lost && forced.contains(&shard) && left_ms.is_none_or(|it| it > age_ms)
+    };
+    Ok(pins.chain(jobs).filter(is_early).count())
 }
 
 /// Marks the records that the manifest needs, and notes what is lost. Returns whether nothing is.
@@ -118,61 +179,14 @@ async fn save_settings(client: &Client, manifest: &mut Manifest) -> Result<()> {
     manifest.quotas = accounts.map(|it| (it.user.to_string(), it.quota_bytes)).collect();
     let settings = client.settings().await?;
     manifest.limits = settings.limits.into_iter().map(|(name, it)| (name, it.seats)).collect();
-    let shares = settings.shares.into_iter();
-    manifest.shares = shares
-        .map(|(user, it)| (user, SavedShare { weight: it.weight, priority: it.priority }))
-        .collect();
+    let save = |(user, UserShare { weight, priority })| {
+        let is_configured = settings.configured.contains(&user);
+        (user, SavedShare { weight, priority, is_configured })
+    };
+    manifest.shares = settings.shares.into_iter().map(save).collect();
     let names = client.leaders().call(&ExportRegistry).await?;
     manifest.names = names.into_iter().map(Into::into).collect();
     Ok(())
-}
-
-/// Every pin in the cluster, and the objects that they keep.
-pub(crate) async fn pins(client: &Client) -> Result<(Vec<SavedPin>, Vec<Object>)> {
-    let (mut pins, mut objects) = (Vec::new(), Vec::new());
-    for shard in ShardId::all(client.leaders().shard_count()) {
-        let mut call = ExportPins { shard, after: None };
-        while let page @ [.., (_, last)] = &client.leaders().call(&call).await?[..] {
-            call.after = Some(last.handle);
-            for (user, Pin { handle, left_ms, packs, note, .. }) in page.iter().cloned() {
-                let hint = |&pack| Home::Pack { pack, holders: Vec::new() };
-                objects.push(Object { handle, home: packs.first().map_or(Home::Unknown, hint) });
-                pins.push(SavedPin {
-                    handle,
-                    user,
-                    left_ms,
-                    label: note.label.clone(),
-                    is_label_automatic: note.is_label_automatic,
-                    by: note.by.clone(),
-                    pinned_unix_ms: note.unix_ms,
-                    is_lost: false,
-                });
-            }
-        }
-    }
-    Ok((pins, objects))
-}
-
-/// Every pinned job in the cluster.
-pub(crate) async fn job_pins(client: &Client) -> Result<Vec<ExportedJobPin>> {
-    let mut pins = Vec::new();
-    for shard in ShardId::all(client.leaders().shard_count()) {
-        let mut call = ExportJobPins { shard, after: None };
-        while let page @ [.., last] = &client.leaders().call(&call).await?[..] {
-            call.after = Some(last.job);
-            pins.extend_from_slice(page);
-        }
-    }
-    Ok(pins)
-}
-
-/// What became of a request for a job's record.
-enum Export {
-    Saved(SavedRecord, Vec<Object>),
-    Live,
-    Unreadable,
-    /// It has been unpinned and deleted since it was listed.
-    Gone,
 }
 
 /// Lists the pinned jobs in the manifest, saves the records of new ones, and returns their objects.
@@ -181,62 +195,67 @@ async fn save_jobs(
     manifest: &mut Manifest,
     records: &mut Records,
 ) -> Result<Vec<Object>> {
-    // A finished job never changes.
     let earlier = BTreeMap::from_iter(manifest.jobs.drain(..).map(|job| (job.job, job)));
     let (earlier, records) = (&earlier, &Mutex::new(records));
     let export = |pin: ExportedJobPin| async move {
+        // A finished job never changes, but a later release may keep more of it.
         let whole = earlier.get(&pin.job).filter(|job| records.lock().has_job(job));
         let export = match whole.and_then(|job| job.record.clone()) {
-            Some(record) => Export::Saved(record, Vec::new()),
-            None => export_job(client, pin.job, records).await?,
+            Some(record) if record.format == FORMAT_VERSION => {
+                (Export::Whole, Some(record), Vec::new())
+            }
+            _ => export_job(client, pin.job, earlier.get(&pin.job), records).await?,
         };
         Ok::<_, Error>((pin, export))
     };
-    let mut exports = stream::iter(job_pins(client).await?).map(export).buffered(CALLS_AT_ONCE);
+    let mut exports =
+        stream::iter(listing::job_pins(client).await?).map(export).buffered(CALLS_AT_ONCE);
     let mut all_objects = Vec::new();
     manifest.live_jobs = 0;
-    while let Some((ExportedJobPin { job, user, left }, export)) = exports.try_next().await? {
+    while let Some((ExportedJobPin { job, user, left }, (export, record, objects))) =
+        exports.try_next().await?
+    {
         let record = match export {
-            Export::Saved(record, objects) => {
-                all_objects.extend(objects);
-                Some(record)
-            }
+            Export::Whole => record,
             Export::Unreadable => earlier.get(&job).and_then(|it| it.record.clone()),
             Export::Live => {
                 manifest.live_jobs += 1;
                 continue;
             }
+            // It has been unpinned and deleted since it was listed.
             Export::Gone => continue,
         };
+        all_objects.extend(objects);
         let left_ms = left.map(|it: Duration| it.as_millis().try_into().unwrap_or(u64::MAX));
         manifest.jobs.push(SavedJob { job, user, left_ms, record, is_lost: false });
     }
     Ok(all_objects)
 }
 
-async fn export_job(client: &Client, job: JobId, records: &Mutex<&mut Records>) -> Result<Export> {
-    let (mut pages, mut objects, mut from) = (Vec::new(), Vec::new(), 0);
-    loop {
-        let page = match client.leaders().call(&ExportJob { job, from }).await? {
-            Ok(Some(page)) => page,
-            Ok(None) => return Ok(Export::Live),
-            Err(JobLookupError::Gone(JobGone::Deleted | JobGone::Expired)) => {
-                return Ok(Export::Gone);
-            }
-            Err(_) => return Ok(Export::Unreadable),
-        };
-        let [outputs, logs] =
-            [&page.outputs, &page.logs].map(|all| all.iter().map(|it| it.handle).collect());
-        let record = Record::Page(Page { section: page.section, outputs, logs }).encode();
-        pages.push(PageHash(record.label.hash.into()));
-        records.lock().add(record)?;
-        objects.extend(page.outputs.into_iter().chain(page.logs));
-        let Some(next) = page.next else {
-            let record = SavedRecord { name: page.name, ended_unix_us: page.ended_unix_us, pages };
-            return Ok(Export::Saved(record, objects));
-        };
-        from = next;
-    }
+async fn export_job(
+    client: &Client,
+    job: JobId,
+    earlier: Option<&SavedJob>,
+    records: &Mutex<&mut Records>,
+) -> Result<(Export, Option<SavedRecord>, Vec<Object>)> {
+    let (mut saved, mut objects) = (None, Vec::new());
+    // The backup may have the only copy of a log that the cluster no longer lists.
+    let pages = earlier.and_then(|it| records.lock().pages_of(it)).into_iter().flatten();
+    let mut unlisted = BTreeSet::from_iter(pages.flat_map(|it| it.logs));
+    unlisted.retain(|it| records.lock().is_whole(it.hash));
+    let export = listing::job(client, job, |page| {
+        let JobPage { section, outputs, logs, name, ended_unix_us, next } = page;
+        let handles = |all: &[Object]| all.iter().map(|it| it.handle).collect();
+        let mut page = Page { section, outputs: handles(&outputs), logs: handles(&logs) };
+        page.logs.iter().for_each(|it| _ = unlisted.remove(it));
+        page.logs.extend(unlisted.iter().filter(|_| next.is_none()));
+        let record = Record::Page(page).encode();
+        let first = SavedRecord { name, ended_unix_us, pages: Vec::new(), format: FORMAT_VERSION };
+        saved.get_or_insert(first).pages.push(PageHash(record.label.hash.into()));
+        objects.extend(outputs.into_iter().chain(logs));
+        records.lock().add(record)
+    });
+    Ok((export.await?, saved, objects))
 }
 
 /// The roots of `objects` by their hints and, if it `seeks_other_copies`, of each copy that has their names.

@@ -92,10 +92,10 @@ async fn compaction_frees_what_is_unneeded_and_deletes_nothing_until_it_is_told_
     let all = add_folder(&mut records, &chunks);
     let few = add_folder(&mut records, &Vec::from_iter(chunks.into_iter().step_by(8)));
     assert!(records.is_whole(few));
-    let (kept, size_bytes) = records.compact().unwrap();
+    let (kept, size_bytes) = records.compact(true).unwrap();
     assert!((80_000..100_000).contains(&size_bytes), "{size_bytes}");
     assert!(open(&folder).await.is_whole(all));
-    records.delete_all_but(&kept).unwrap();
+    Records::delete(&folder, &(&Records::list(&folder).unwrap() - &kept)).unwrap();
     let mut records = open(&folder).await;
     assert!(records.is_whole(few) && !records.is_whole(all));
     assert_eq!(records.stored_bytes(), size_bytes);

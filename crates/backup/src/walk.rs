@@ -3,8 +3,8 @@
 use kiln_format::Hash;
 
 use crate::{
-    manifest::SavedJob,
-    record::{Kind, Record},
+    manifest::{PageHash, SavedJob},
+    record::{Kind, Page, Record},
     records::Records,
 };
 
@@ -51,6 +51,15 @@ impl Records {
         job.record.as_ref().is_some_and(|record| {
             record.pages.iter().filter(|page| !self.is_whole(page.0.into())).count() == 0
         })
+    }
+
+    /// All the pages of a job's record, whatever has become of its objects.
+    pub fn pages_of(&mut self, job: &SavedJob) -> Option<Vec<Page>> {
+        let read = |hash: &PageHash| match self.get(&hash.0.into())? {
+            Record::Page(page) => Some(page),
+            Record::Chunk(_) | Record::Node(_) => None,
+        };
+        job.record.as_ref()?.pages.iter().map(read).collect()
     }
 
     fn mark(&mut self, hash: &Hash, mark: Mark) {

@@ -18,7 +18,10 @@ impl Command {
 
     /// Whether users may not send it, though operators may.
     pub fn is_for_operators(&self) -> bool {
-        matches!(self, Self::Account(AccountCommand::SetQuota { .. }))
+        matches!(
+            self,
+            Self::Account(AccountCommand::SetQuota { .. } | AccountCommand::RestoreQuota { .. })
+        )
     }
 
     /// Makes it act only on the pins of the user who sent it, and at that user's expense.

@@ -8,7 +8,7 @@
 //! All figures count one copy of the data.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -54,6 +54,8 @@ pub enum AccountCommand {
     /// Sets a user's quota or, with `None`, goes back to the default. It is outdated if any quota
     /// has been set since `seen_version`.
     SetQuota { user: Arc<str>, quota_bytes: Option<u64>, seen_version: u64 },
+    /// Sets a user's quota as a backup has it, unless it has ever been set or lifted here.
+    RestoreQuota { user: Arc<str>, quota_bytes: u64 },
 }
 
 /// Asks whether a user has room for some bytes.
@@ -217,6 +219,9 @@ pub(crate) struct StorageAccounts {
     /// Whether a request has had to wait since the last began.
     #[serde(default)]
     is_recount_wanted: bool,
+    /// The users whose quotas an operator has put back to the default, which no restore may undo.
+    #[serde(default)]
+    lifted: BTreeSet<Arc<str>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -540,10 +545,20 @@ impl StorageAccounts {
             AccountCommand::BeginRecount { is_periodic } => return self.begin_recount(is_periodic),
             AccountCommand::EndRecount { round, figures } => self.end_recount(round, figures),
             AccountCommand::SetQuota { user, quota_bytes, .. } => {
+                self.lifted.extend(quota_bytes.is_none().then(|| user.clone()));
                 self.by_user.entry(user).or_default().quota_bytes = quota_bytes;
+            }
+            AccountCommand::RestoreQuota { user, .. } if self.was_quota_set(&user) => {}
+            AccountCommand::RestoreQuota { user, quota_bytes } => {
+                self.by_user.entry(user).or_default().quota_bytes = Some(quota_bytes);
             }
         }
         Reply::Done
+    }
+
+    pub(crate) fn was_quota_set(&self, user: &str) -> bool {
+        self.lifted.contains(user)
+            || self.by_user.get(user).is_some_and(|it| it.quota_bytes.is_some())
     }
 
     pub(crate) fn set_disks(&mut self, budgets_bytes: impl Iterator<Item = u64>) {

@@ -105,6 +105,9 @@ impl Catalog {
             Command::Account(AccountCommand::SetQuota { seen_version, .. }) => {
                 self.quotas_version > seen_version
             }
+            Command::Account(AccountCommand::RestoreQuota { ref user, .. }) => {
+                self.accounts.was_quota_set(user)
+            }
             _ => false,
         }
     }

@@ -19,8 +19,8 @@ struct Exit {
     files: IgnoredAny,
 }
 
-/// A successful command's standard output and standard error count as its log up to these sizes. More
-/// is taken to be data.
+/// A successful command's standard output and standard error are shown in its log up to these sizes.
+/// For more, the log says how to fetch them.
 pub const LOGGED_BYTES: [u64; 2] = [64 << 10, 1 << 20];
 
 /// Whether these are the encoded arguments of a command.

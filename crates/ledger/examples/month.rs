@@ -128,6 +128,7 @@ impl Shard {
                 blocks: blocks.into(),
                 needed: Default::default(),
                 spare: Default::default(),
+                lists_version: 0,
             };
             let archival = Archival { jobs, owner, file, receipts: Vec::new(), now };
             self.apply(LedgerCommand::Archive(Box::new(archival)));

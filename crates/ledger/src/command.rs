@@ -11,7 +11,7 @@ use kiln_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Archival, Restoration, StandIn};
+use crate::{Archival, Relisting, Restoration, StandIn};
 
 /// One change to the ledger. A command that no longer makes sense does nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,6 +83,8 @@ pub enum LedgerCommand {
     Report(Report),
     /// Adds and pins finished jobs from a backup.
     Restore(Box<Restoration>),
+    /// Mends a segment that an earlier release wrote.
+    Relist(Box<Relisting>),
 }
 
 /// A new job.

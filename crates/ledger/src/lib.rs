@@ -45,7 +45,7 @@ pub use recompute::Recomputations;
 pub use rerun::StandIn;
 pub use retention::{
     Archival, ArchiveBatch, ArchiveSegment, ArchivedJob, JobArchive, JobContent, JobPins,
-    Restoration, RestoredJob, SegmentBlob, SegmentBlock, TaskContent,
+    Relisting, Restoration, RestoredJob, SegmentBlob, SegmentBlock, TaskContent,
 };
 pub use roster::{Restarts, Roster, RosterMember};
 pub use seats::Seats;
@@ -123,6 +123,7 @@ impl Ledger {
             LedgerCommand::Sweep(job) => self.sweep(job),
             LedgerCommand::Archive(archival) => self.archive_jobs(*archival),
             LedgerCommand::Restore(restoration) => self.restore(*restoration),
+            LedgerCommand::Relist(relisting) => self.relist(*relisting),
             LedgerCommand::NoteRepeat { job, key, user } => self.note_repeat(job, key, user),
             LedgerCommand::Delete { job, user } => self.delete(job, user),
             LedgerCommand::Pin { job, owner, change } => self.change_pin(job, owner, change),

@@ -131,7 +131,8 @@ shard_call!(RestorePin, "restore.pin", OperatorOnly, bool, |this, n| {
     ShardId::of(&this.pin.handle.hash, n)
 });
 
-/// Adds finished jobs to their shard, and pins them. The answer names those that it has refused.
+/// Adds finished jobs to their shard, in place of any that it has, and pins them. The caller holds their
+/// objects until after the answer, which names the jobs that were refused.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestoreJobs {
     /// The shard of all the jobs.
@@ -142,9 +143,8 @@ pub struct RestoreJobs {
     pub jobs: Vec<(JobId, Option<Duration>)>,
     /// A blob of their [`JobRecords`].
     pub records: Object,
-    /// A tree that has been committed, and has that blob and all the jobs' objects. To hold it is to
-    /// hold them all.
-    pub bundle: Handle,
+    /// A random value, which tells a retry of this call from another.
+    pub request: u64,
 }
 shard_call!(RestoreJobs, "restore.jobs", OperatorOnly, Vec<(JobId, JobRefusal)>, |this, _| this
     .shard);
@@ -152,10 +152,19 @@ shard_call!(RestoreJobs, "restore.jobs", OperatorOnly, Vec<(JobId, JobRefusal)>,
 /// The part of [`RestoreJobs`] that may be too large for a message.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct JobRecords {
-    /// The [sections](JobPage::section) of each job.
-    pub sections: Vec<Vec<Bytes>>,
+    /// The record of each job.
+    pub jobs: Vec<JobRecord>,
     /// Where their objects are now.
     pub objects: Vec<Object>,
+}
+
+/// All the pages of one job.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct JobRecord {
+    /// Their [sections](JobPage::section).
+    pub sections: Vec<Bytes>,
+    /// Whether they came from this cluster just now, so that their hints lead to its packs.
+    pub is_own: bool,
 }
 
 /// Why a job was not restored.
@@ -164,8 +173,12 @@ pub struct JobRecords {
 pub enum JobRefusal {
     #[error("its record cannot be read: {0}")]
     Unreadable(String),
+    #[error("its record cannot be stored: {0}")]
+    NotStored(String),
     #[error("this cluster remembers that it was deleted or has expired")]
     Gone,
+    #[error("this cluster is running it again; restore again once it has ended")]
+    Live,
     #[error("its owner has too many pinned jobs, so it is kept like any other job")]
     TooManyPins,
 }

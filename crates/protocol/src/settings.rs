@@ -75,6 +75,8 @@ pub struct Settings {
     pub version: u64,
     /// The shares that have been set, whether by a command or in the leader's configuration.
     pub shares: BTreeMap<String, UserShare>,
+    /// The users whose shares are only in that configuration.
+    pub configured: Vec<String>,
     /// The limits, by name.
     pub limits: BTreeMap<String, LimitUse>,
 }

@@ -44,7 +44,9 @@ use tokio::sync::{mpsc, watch};
 
 use crate::leader::Inbox;
 pub use crate::{
-    archive::{BlobError, BlobStore, HistorySettings, MemoryBlobs, StoredBlob},
+    archive::{
+        BlobError, BlobStore, HistorySettings, MemoryBlobs, StoredBlob, ThirdCopy, check_record,
+    },
     cached_calls::{CachedCall, CachedCalls},
     entry::ShardEntry,
     results::{AcceptedResult, LOOKUP_BYTES, MemoryResults, ResultStore, StoredResult},

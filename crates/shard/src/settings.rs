@@ -102,6 +102,11 @@ impl LiveSettings {
         Some(self.limits.get(limit)?.shards.get(&shard).map(|it| it.tally).unwrap_or_default())
     }
 
+    /// Whether an operator has given `user` a share, and not reset it.
+    pub(crate) fn has_share(&self, user: &str) -> bool {
+        self.shares.get(user).is_some_and(|it| it.1.is_some())
+    }
+
     /// The `configured` shares, with those that have been set since in their place.
     pub(crate) fn policy(&self, configured: &Policy) -> Policy {
         let set = self.shares.iter().filter_map(|(user, it)| Some((user.clone(), it.1?)));

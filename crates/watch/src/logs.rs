@@ -178,14 +178,14 @@ impl LogFollower {
             let (source, len_bytes) = (LogSource { task, attempt, stream }, blob.handle.len_bytes);
             let cursor = (len_bytes > 0).then(|| self.cursors.entry(source.key()).or_default());
             let Some(cursor) = cursor.filter(|cursor| !cursor.is_done) else { continue };
+            let name = if stream == LogStream::Stdout { "output" } else { "error" };
             if is_failed_command(task) {
                 cursor.read(client, source, blob, show).await;
+            } else if blob.home == kiln_types::Home::Unknown {
+                show(source.line(&format!("its standard {name} is no longer stored"), true));
             } else if len_bytes.saturating_sub(cursor.seen_bytes) <= most_bytes {
                 cursor.read(client, source, blob, show).await;
-                // Releases before format 13 kept this for only a day.
-                cursor.is_unreadable = false;
             } else {
-                let name = if stream == LogStream::Stdout { "output" } else { "error" };
                 let advice = format!("`kiln get {} --in {} -o FILE`", blob.handle, task.id.job);
                 show(source.line(&format!("for all of its standard {name}, run {advice}"), true));
             }

@@ -1,32 +1,19 @@
-//! Restores pinned jobs and pins, in batches.
+//! Restores pinned jobs and pins, in batches, so that no one of them stops the rest.
 //!
 //! A batch's records are uploaded and held, and then its jobs or pins are committed. From then on those
 //! keep the records, so later batches may link to them, and what is held does not grow with the backup.
+//! A batch that fails is tried again in halves, until what fails is alone and can be named.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
-
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use kiln_client::Client;
 use kiln_format::Hash;
-use kiln_objects::{Pin, PinNote, RecordUpload};
-use kiln_protocol::{
-    JobGone,
-    backup::{ExportJob, JobRecords, RestoreJobs, RestorePin},
-    watch::JobLookupError,
-};
-use kiln_types::{FIRST_OPERATOR, Handle, JobId, Object, ShardId};
+use kiln_objects::RecordUpload;
 
-use super::{Backup, Checked};
+use super::{
+    contents::{Contents, JobContents},
+    jobs, pins, read_back,
+};
 use crate::{
-    Error, Missing, Result,
-    manifest::{SavedJob, SavedPin},
-    record::{Page, Record},
-    records::Records,
-    save,
+    Error, Missing, Result, listing, manifest::SavedPin, record::Record, records::Records,
     walk::ChildrenFirst,
 };
 
@@ -37,262 +24,207 @@ const BATCH_BYTES: u64 = 1 << 30;
 const BATCH_ITEMS: usize = 512;
 /// A batch of jobs also ends once their records, which a node must unpack all at once, have this much.
 const BATCH_SECTION_BYTES: usize = 2 << 20;
-const CALLS_AT_ONCE: usize = 16;
+/// Small things go first, so that one which is too large for the cluster takes no room from them. Each
+/// class of sizes is four times the last, from this one.
+const SMALL_BYTES: u64 = 4 << 20;
+/// One try may meet a node's death.
+const TRIES_ALONE: usize = 2;
+/// After so many have failed by themselves in a row, the cluster is at fault, and would refuse the rest
+/// as slowly.
+const FAILURES_IN_A_ROW: usize = 4;
+pub(super) const CALLS_AT_ONCE: usize = 16;
 /// No pin ends while the restore still relies on it, or before its user has had time to renew it.
 const LEAST_LEFT_MS: u64 = 24 * 3_600_000;
 
-const TOO_MANY_PINS: &str = "its user has too many pins";
-const RECORD_IS_LOST: &str =
-    "the cluster lists it but has lost its record; restore into a new cluster to fetch it";
-
-struct Restorer<'a, P> {
-    client: &'a Client,
-    backup: &'a Backup,
-    records: &'a mut Records,
-    missing: &'a mut Vec<Missing>,
-    progress: &'a P,
-    upload: RecordUpload,
-    batch_bytes: u64,
-    /// The uploads of batches of which some part was refused. Nothing else keeps that part's records.
-    unsettled: Vec<RecordUpload>,
+#[derive(Clone, Copy)]
+pub(super) enum Item<'a> {
+    Pin(&'a SavedPin),
+    Job(&'a JobContents<'a>),
 }
 
-/// Returns how many bytes were sent.
+impl Item<'_> {
+    fn size_bytes(self) -> u64 {
+        match self {
+            Self::Pin(pin) => pin.handle.len_bytes,
+            Self::Job(job) => job.objects().map(|it| it.len_bytes).fold(0, u64::saturating_add),
+        }
+    }
+
+    /// What must be the same throughout a batch.
+    fn class(self) -> (u32, bool) {
+        ((1 + self.size_bytes() / SMALL_BYTES).ilog(4), matches!(self, Self::Pin(_)))
+    }
+
+    /// A shard lists its jobs in the order in which it took them in. Pins that last longer come first.
+    fn turn(self) -> u64 {
+        match self {
+            Self::Pin(pin) => u64::MAX - pin.left_ms.unwrap_or(u64::MAX),
+            Self::Job(job) => job.saved.record.as_ref().map_or(0, |it| it.ended_unix_us),
+        }
+    }
+
+    pub fn missing(self, reason: &str) -> Missing {
+        match self {
+            Self::Pin(pin) => pin.missing(reason),
+            Self::Job(job) => job.saved.missing(reason),
+        }
+    }
+}
+
+/// Sends a backup's records to the cluster.
+pub(super) struct Sender<'a> {
+    pub client: &'a Client,
+    pub records: &'a mut Records,
+    pub upload: RecordUpload,
+    progress: &'a dyn Fn(&'static str, u64),
+}
+
+/// Returns how many bytes were sent, and all that is not whole in the cluster afterwards.
 pub(super) async fn restore(
     client: &Client,
-    backup: &Backup,
-    Checked { records, pins, jobs, missing }: &mut Checked,
-    progress: &impl Fn(u64),
-) -> Result<u64> {
-    let (upload, unsettled) = (client.store().upload_records().await?, Vec::new());
-    let mut restorer =
-        Restorer { client, backup, records, missing, progress, upload, batch_bytes: 0, unsettled };
-    let pinned =
-        BTreeMap::from_iter(save::job_pins(client).await?.iter().map(|it| (it.job, it.left)));
-    let jobs = jobs.iter().map(|&it| &backup.manifest.jobs[it]);
-    let (present, absent): (Vec<_>, _) = jobs.partition(|it| pinned.contains_key(&it.job));
-    restorer.restore_jobs(absent).await?;
-    let pins = pins.iter().map(|&it| &backup.manifest.pins[it]).collect();
-    let refused = restorer.restore_pins(pins).await?;
-    restorer.missing.extend(refused.iter().map(|it| it.missing(TOO_MANY_PINS)));
-    restorer.mend_jobs(present, &pinned).await?;
-    Ok(restorer.upload.sent_bytes)
+    records: &mut Records,
+    contents: Contents<'_>,
+    progress: &dyn Fn(&'static str, u64),
+) -> Result<(u64, Vec<Missing>)> {
+    let Contents { pins, jobs, mut missing } = contents;
+    let mut items =
+        Vec::from_iter(jobs.iter().map(Item::Job).chain(pins.into_iter().map(Item::Pin)));
+    items.sort_by_cached_key(|it| (it.class(), it.turn()));
+    let present = (jobs::pinned(client).await?, pins::present(client).await?);
+    let upload = client.store().upload_records().await?;
+    let mut sender = Sender { client, records, upload, progress };
+    let mut waiting = Vec::from_iter(batches(&items).into_iter().rev().map(|it| (it, 1)));
+    let (mut committed, mut failure_count) = (Vec::new(), 0);
+    while let Some((batch, tries)) = waiting.pop() {
+        let outcome = sender.commit(batch, &present).await;
+        if outcome.is_err() {
+            // A cluster that cannot be reached is no item's fault.
+            listing::forcings(client).await?;
+        }
+        sender.end_batch(outcome.as_ref().is_ok_and(|it| it.iter().all(Option::is_none))).await?;
+        match (outcome, batch) {
+            (Ok(refusals), _) => {
+                failure_count = 0;
+                for (&item, refusal) in batch.iter().zip(refusals) {
+                    match refusal {
+                        Some(reason) => missing.push(item.missing(&reason)),
+                        None => committed.push(item),
+                    }
+                }
+            }
+            (Err(_), [_]) if tries < TRIES_ALONE => waiting.push((batch, tries + 1)),
+            (Err(error), [item]) => {
+                missing.push(item.missing(&error.to_string()));
+                failure_count += 1;
+                if failure_count == FAILURES_IN_A_ROW {
+                    let reason = format!("it was left out, since those before it failed: {error}");
+                    missing.extend(
+                        waiting.drain(..).flat_map(|it| it.0).map(|it| it.missing(&reason)),
+                    );
+                }
+            }
+            (Err(_), _) => {
+                let (first, second) = batch.split_at(batch.len() / 2);
+                waiting.extend([(second, 1), (first, 1)]);
+            }
+        }
+    }
+    missing.extend(read_back::check(client, &committed, &|it| progress("reading back", it)).await?);
+    Ok((sender.upload.sent_bytes, missing))
 }
 
-fn left_ms(saved_ms: Option<u64>) -> Option<u64> {
+fn batches<'s, 'a>(mut items: &'s [Item<'a>]) -> Vec<&'s [Item<'a>]> {
+    let mut batches = Vec::new();
+    while let Some(class) = items.first().map(|it| it.class()) {
+        let (mut size_bytes, mut section_bytes) = (0u64, 0);
+        let fits = |item: &&Item<'_>| {
+            let had_room = size_bytes < BATCH_BYTES && section_bytes < BATCH_SECTION_BYTES;
+            size_bytes = size_bytes.saturating_add(item.size_bytes());
+            section_bytes += if let Item::Job(job) = item { job.section_bytes } else { 0 };
+            had_room && item.class() == class
+        };
+        let (batch, rest) = items.split_at(items.iter().take(BATCH_ITEMS).take_while(fits).count());
+        batches.push(batch);
+        items = rest;
+    }
+    batches
+}
+
+pub(super) fn left_ms(saved_ms: Option<u64>) -> Option<u64> {
     saved_ms.map(|it| it.max(LEAST_LEFT_MS))
 }
 
-impl<P: Fn(u64)> Restorer<'_, P> {
-    async fn restore_jobs(&mut self, mut jobs: Vec<&SavedJob>) -> Result<()> {
-        // A shard lists its jobs in the order in which it took them in.
-        jobs.sort_by_key(|job| job.record.as_ref().map(|it| it.ended_unix_us));
-        let (mut jobs, shard_count) =
-            (jobs.into_iter().peekable(), self.client.leaders().shard_count());
-        while jobs.peek().is_some() {
-            let (mut by_shard, mut count, mut section_bytes) = (BTreeMap::<_, Vec<_>>::new(), 0, 0);
-            while let Some(job) =
-                jobs.next_if(|_| self.has_room(count) && section_bytes < BATCH_SECTION_BYTES)
-            {
-                let hashes = job.record.iter().flat_map(|it| &it.pages);
-                let pages = self.send(hashes.map(|it| it.0.into()).collect()).await?;
-                section_bytes += pages.iter().map(|it| it.section.len()).sum::<usize>();
-                by_shard.entry(job.job.shard(shard_count)).or_default().push((job, pages));
-                count += 1;
-            }
-            self.upload.flush().await?;
-            let missing_count = self.missing.len();
-            for (shard, jobs) in by_shard {
-                self.commit_jobs(shard, jobs).await?;
-            }
-            self.end_batch(self.missing.len() == missing_count).await?;
-        }
-        Ok(())
-    }
-
-    async fn commit_jobs(
+impl Sender<'_> {
+    /// Returns for each item why it was refused, if it was.
+    async fn commit(
         &mut self,
-        shard: ShardId,
-        jobs: Vec<(&SavedJob, Vec<Page>)>,
-    ) -> Result<()> {
-        let pages = jobs.iter().flat_map(|it| &it.1);
-        let outputs = self.objects(pages.clone().flat_map(|it| &it.outputs))?;
-        let objects = self.objects(pages.flat_map(|it| it.outputs.iter().chain(&it.logs)))?;
-        let sections = jobs.iter().map(|it| it.1.iter().map(|page| page.section.clone()).collect());
-        let records = JobRecords { sections: sections.collect(), objects };
-        let bytes = Bytes::from(postcard::to_stdvec(&records).expect("plain data always encodes"));
-        let [records, bundle] = self.upload.add_bundle(bytes, &records.objects).await?;
-        // Outputs are named, so that they can be found by their handles alone.
-        let commits =
-            stream::iter(outputs.iter().chain([&bundle])).map(|it| self.upload.commit(it));
-        commits.buffer_unordered(CALLS_AT_ONCE).try_collect::<()>().await?;
-        let pin =
-            |(job, _): &(&SavedJob, _)| (job.job, left_ms(job.left_ms).map(Duration::from_millis));
-        let (leaders, bundle) = (self.client.leaders(), bundle.handle);
-        let (shard_count, pins) = (leaders.shard_count(), jobs.iter().map(pin).collect());
-        let call = RestoreJobs { shard, shard_count, jobs: pins, records, bundle };
-        let refused = BTreeMap::from_iter(leaders.call(&call).await?);
-        let explain =
-            |(job, _): &(&SavedJob, _)| Some(job.missing(&refused.get(&job.job)?.to_string()));
-        self.missing.extend(jobs.iter().filter_map(explain));
-        Ok(())
-    }
-
-    fn objects<'h>(&self, handles: impl Iterator<Item = &'h Handle>) -> Result<Vec<Object>> {
-        BTreeSet::from_iter(handles).into_iter().map(|&it| Ok(self.upload.object(it)?)).collect()
-    }
-
-    /// A job that the cluster has leads to its old packs for good. So what those have lost is stored
-    /// again under a pin, and readers find it by its handle.
-    async fn mend_jobs(
-        &mut self,
-        jobs: Vec<&SavedJob>,
-        left: &BTreeMap<JobId, Option<Duration>>,
-    ) -> Result<()> {
-        let (client, upload) = (self.client, &self.upload);
-        let losses = stream::iter(&jobs).map(|job| lost_objects(client, upload, job.job));
-        let losses: Vec<_> = losses.buffered(CALLS_AT_ONCE).try_collect().await?;
-        let pins = jobs.iter().zip(&losses).flat_map(|(job, lost)| {
-            lost.iter().flatten().map(|&handle| SavedPin {
-                handle,
-                user: Some(job.user.clone()).filter(|it| it != FIRST_OPERATOR),
-                left_ms: left[&job.job].map(|it| it.as_millis().try_into().unwrap_or(u64::MAX)),
-                label: format!("restored for job {}", job.job),
-                is_label_automatic: true,
-                by: job.user.clone(),
-                pinned_unix_ms: self.backup.manifest.taken_unix_ms,
-                is_lost: false,
-            })
+        batch: &[Item<'_>],
+        (pinned_jobs, present_pins): &(jobs::Pinned, pins::Present),
+    ) -> Result<Vec<Option<String>>> {
+        let (mut jobs, mut pins) = (Vec::new(), Vec::new());
+        batch.iter().for_each(|&item| match item {
+            Item::Job(job) => jobs.push(job),
+            Item::Pin(pin) => pins.push(pin),
         });
-        let pins = Vec::from_iter(pins);
-        let refused = self.restore_pins(pins.iter().collect()).await?;
-        let refused = BTreeSet::from_iter(refused.iter().map(|it| (it.handle, &it.by)));
-        for (job, lost) in jobs.iter().zip(losses) {
-            let is_refused = |&handle: &Handle| refused.contains(&(handle, &job.user));
-            match lost {
-                None => self.missing.push(job.missing(RECORD_IS_LOST)),
-                Some(lost) if lost.iter().any(is_refused) => {
-                    self.missing.push(job.missing(TOO_MANY_PINS));
-                }
-                Some(_) => {}
-            }
+        match pins.is_empty() {
+            true => jobs::restore(self, &jobs, pinned_jobs).await,
+            false => pins::restore(self, &pins, present_pins).await,
         }
-        Ok(())
     }
 
-    /// Returns those that were refused.
-    async fn restore_pins<'p>(&mut self, mut pins: Vec<&'p SavedPin>) -> Result<Vec<&'p SavedPin>> {
-        // A pin that is there is made again, since its data may have been lost. But its label stays.
-        let present = save::pins(self.client).await?.0;
-        let present = BTreeMap::from_iter(present.iter().map(|it| ((it.handle, &it.user), it)));
-        let described = |pin: &'p SavedPin| match present.get(&(pin.handle, &pin.user)) {
-            Some(&later) if pin.is_label_automatic || !later.is_label_automatic => later,
-            _ => pin,
-        };
-        pins.sort_by_key(|pin| std::cmp::Reverse(pin.left_ms.unwrap_or(u64::MAX)));
-        let (mut pins, mut refused) = (pins.into_iter().peekable(), Vec::new());
-        while pins.peek().is_some() {
-            let mut batch = Vec::new();
-            while let Some(pin) = pins.next_if(|_| self.has_room(batch.len())) {
-                self.send(vec![pin.handle.hash]).await?;
-                batch.push(pin);
-            }
-            self.upload.flush().await?;
-            let (client, upload) = (self.client, &self.upload);
-            let commits =
-                stream::iter(&batch).map(|pin| commit_pin(client, upload, pin, described(pin)));
-            let made: Vec<_> = commits.buffered(CALLS_AT_ONCE).try_collect().await?;
-            self.end_batch(!made.contains(&false)).await?;
-            refused.extend(batch.into_iter().zip(made).filter(|it| !it.1).map(|it| it.0));
-        }
-        Ok(refused)
-    }
-
-    fn has_room(&self, item_count: usize) -> bool {
-        item_count < BATCH_ITEMS && self.batch_bytes < BATCH_BYTES
-    }
-
-    /// Uploads all that is under `roots` and has not been uploaded. Returns those of them that are pages.
-    async fn send(&mut self, roots: Vec<Hash>) -> Result<Vec<Page>> {
-        let (mut walk, mut pages) = (ChildrenFirst::of(roots.into_iter()), Vec::new());
+    /// Uploads all that is under `roots` and has not been uploaded, and waits until it is on its holders.
+    pub async fn send(&mut self, roots: Vec<Hash>) -> Result<()> {
+        let mut walk = ChildrenFirst::of(roots.into_iter());
         loop {
-            let changed = || Error::Changed(self.backup.folder.data());
-            let (step, size_bytes) = walk.next(self.records, STEP_BYTES).ok_or_else(changed)?;
+            let step = walk.next(self.records, STEP_BYTES);
+            let (step, size_bytes) = step.ok_or_else(|| self.changed())?;
             if step.is_empty() {
-                return Ok(pages);
+                return Ok(self.upload.flush().await?);
             }
-            let mut parts = Vec::new();
-            for record in step {
-                match record {
-                    Record::Chunk(chunk) => parts.push(kiln_objects::Record::Chunk(chunk)),
-                    Record::Node(node) => parts.push(kiln_objects::Record::Node(node)),
-                    Record::Page(page) => pages.push(page),
-                }
-            }
-            self.upload.add(parts).await?;
-            self.batch_bytes += size_bytes;
-            (self.progress)(size_bytes);
+            let parts = step.into_iter().filter_map(|record| match record {
+                Record::Chunk(chunk) => Some(kiln_objects::Record::Chunk(chunk)),
+                Record::Node(node) => Some(kiln_objects::Record::Node(node)),
+                Record::Page(_) => None,
+            });
+            self.upload.add(parts.collect()).await?;
+            (self.progress)("copying", size_bytes);
         }
     }
 
+    pub fn changed(&self) -> Error {
+        Error::Changed(self.records.folder().data())
+    }
+
+    /// Nothing may link to a batch of which some part is not kept, so then all is looked for afresh.
     async fn end_batch(&mut self, is_all_kept: bool) -> Result<()> {
-        let next = self.upload.successor().await?;
-        let last = std::mem::replace(&mut self.upload, next);
-        self.unsettled.extend((!is_all_kept).then_some(last));
-        self.batch_bytes = 0;
+        self.upload = self.upload.successor(is_all_kept).await?;
+        if !is_all_kept {
+            self.records.clear_marks();
+        }
         Ok(())
     }
 }
 
-/// The outputs and logs that the cluster's own copy of a job has lost, or `None` if its record is lost.
-async fn lost_objects(
-    client: &Client,
-    upload: &RecordUpload,
-    job: JobId,
-) -> Result<Option<BTreeSet<Handle>>> {
-    let (mut lost, mut next) = (BTreeSet::new(), Some(0));
-    while let Some(from) = next {
-        let page = match client.leaders().call(&ExportJob { job, from }).await? {
-            Ok(Some(page)) => page,
-            // It has been unpinned and deleted since it was listed.
-            Ok(None) | Err(JobLookupError::Gone(JobGone::Deleted | JobGone::Expired)) => break,
-            Err(_) => return Ok(None),
-        };
-        let check = async |it: &Object| (!upload.is_durable(it).await).then_some(it.handle);
-        let checks = stream::iter(page.outputs.iter().chain(&page.logs)).map(check);
-        lost.extend(checks.buffered(CALLS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten());
-        next = page.next;
-    }
-    Ok(Some(lost))
-}
+#[cfg(test)]
+mod tests {
+    use kiln_types::{Handle, ObjectKind};
 
-/// Makes `pin` with the label of `described`. Returns false if it is refused.
-async fn commit_pin(
-    client: &Client,
-    upload: &RecordUpload,
-    pin: &SavedPin,
-    described: &SavedPin,
-) -> Result<bool> {
-    let object = upload.object(pin.handle)?;
-    upload.commit(&object).await?;
-    let note = PinNote::new(
-        &described.label,
-        !described.is_label_automatic,
-        &described.by,
-        described.pinned_unix_ms,
-    );
-    let restored = Pin {
-        handle: pin.handle,
-        left_ms: left_ms(pin.left_ms),
-        packs: Vec::from_iter(client.store().hinted_root(&object).map(|it| it.pack)),
-        // No pin of the operator's keeps these packs, so the next recount charges them to this user.
-        shared_bytes: 0,
-        note: note.into(),
-    };
-    if !client.leaders().call(&RestorePin { user: pin.user.clone(), pin: restored }).await? {
-        return Ok(false);
+    use super::*;
+
+    #[test]
+    fn no_sizes_overflow_a_batch_and_large_pins_are_apart_from_small_ones() {
+        let pin = |len_bytes| SavedPin {
+            handle: Handle { kind: ObjectKind::Tree, len_bytes, hash: [0; 32] },
+            user: None,
+            left_ms: None,
+            label: String::new(),
+            is_label_automatic: true,
+            by: String::new(),
+            pinned_unix_ms: 0,
+            is_lost: false,
+        };
+        let pins = [1, 2, 100 << 20, 101 << 20, 1 << 63, 1 << 63, u64::MAX].map(pin);
+        let items = Vec::from_iter(pins.iter().map(Item::Pin));
+        assert_eq!(Vec::from_iter(batches(&items).iter().map(|it| it.len())), [2, 2, 1, 1, 1]);
     }
-    // A collection that began before the pin was made sees only this hold.
-    upload.commit(&object).await?;
-    Ok(true)
 }

@@ -3,7 +3,11 @@
 //! Every step adds what the cluster lacks and undoes nothing, so a restore may be repeated. Names come
 //! first, so that nobody who is revoked can reach anything that comes later.
 
+mod contents;
 mod data;
+mod jobs;
+mod pins;
+mod read_back;
 mod settings;
 
 use std::{path::Path, sync::Arc};
@@ -12,26 +16,16 @@ use kiln_client::{AuditAction, Client};
 use kiln_net::{Credential, Principal, Revoked, Role};
 use kiln_protocol::{backup::Enrolment, trust::REGISTRY_SHARD};
 
+use self::contents::Contents;
 use crate::{
     Error, Missing, NameChanges, Result, Summary, folder::Folder, manifest::Manifest,
     records::Records,
 };
 
-const WAS_LOST: &str = "the cluster had lost part of it when the backup was taken";
-const DAMAGED: &str = "part of it is missing from the backup, or damaged";
-
 /// A backup whose manifest is sound. No other backup can be written to its folder while it is open.
 pub struct Backup {
     folder: Arc<Folder>,
     manifest: Manifest,
-}
-
-/// Which of a backup's pins and jobs are whole, by their places in the manifest.
-struct Checked {
-    records: Records,
-    pins: Vec<usize>,
-    jobs: Vec<usize>,
-    missing: Vec<Missing>,
 }
 
 impl Backup {
@@ -77,11 +71,12 @@ impl Backup {
 
     /// Reads every record, and says what could be restored. `progress` is as in [`save`](crate::save()).
     pub async fn check(&self, progress: impl Fn(&'static str, u64)) -> Result<Summary> {
-        let Checked { records, missing, .. } = self.read_all(&progress).await?;
+        let mut records = self.read_all(&progress).await?;
+        let missing = Contents::of(&self.manifest, &mut records).into_missing();
         Ok(self.summary(&records, missing))
     }
 
-    /// Restores all that is whole, and lists the rest as missing.
+    /// Restores all that it can, reads that back, and lists the rest as missing.
     pub async fn restore(
         &self,
         client: &Client,
@@ -95,34 +90,18 @@ impl Backup {
         client.report(REGISTRY_SHARD, AuditAction::Restore, &path, "").await?;
         settings::restore_names(client, &self.manifest, self.has_authority_of(client.credential()))
             .await?;
-        settings::restore_settings(client, &self.manifest).await?;
-        let mut checked = self.read_all(&progress).await?;
-        let copied_bytes =
-            data::restore(client, self, &mut checked, &|it| progress("copying", it)).await?;
-        Ok(Summary { copied_bytes, ..self.summary(&checked.records, checked.missing) })
+        let mut missing = settings::restore_settings(client, &self.manifest).await?;
+        let mut records = self.read_all(&progress).await?;
+        let contents = Contents::of(&self.manifest, &mut records);
+        let (copied_bytes, more) = data::restore(client, &mut records, contents, &progress).await?;
+        missing.extend(more);
+        Ok(Summary { copied_bytes, ..self.summary(&records, missing) })
     }
 
-    async fn read_all(&self, progress: &impl Fn(&'static str, u64)) -> Result<Checked> {
-        let (Manifest { pins, jobs, files, .. }, folder) = (&self.manifest, self.folder.clone());
-        let checking = |size_bytes| progress("checking", size_bytes);
-        let records =
-            Records::open(folder, files.iter().cloned().collect(), true, &checking).await?;
-        let mut checked =
-            Checked { records, pins: Vec::new(), jobs: Vec::new(), missing: Vec::new() };
-        let reason = |is_lost| if is_lost { WAS_LOST } else { DAMAGED };
-        for (place, pin) in pins.iter().enumerate() {
-            match checked.records.is_whole(pin.handle.hash) {
-                true => checked.pins.push(place),
-                false => checked.missing.push(pin.missing(reason(pin.is_lost))),
-            }
-        }
-        for (place, job) in jobs.iter().enumerate() {
-            match checked.records.has_job(job) {
-                true => checked.jobs.push(place),
-                false => checked.missing.push(job.missing(reason(job.is_lost))),
-            }
-        }
-        Ok(checked)
+    async fn read_all(&self, progress: &impl Fn(&'static str, u64)) -> Result<Records> {
+        let (names, checking) =
+            (self.manifest.files.iter().cloned(), |it| progress("checking", it));
+        Records::open(self.folder.clone(), names.collect(), true, &checking).await
     }
 
     fn summary(&self, records: &Records, missing: Vec<Missing>) -> Summary {

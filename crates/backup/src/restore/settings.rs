@@ -13,7 +13,10 @@ use kiln_protocol::{
 };
 use kiln_types::ShardId;
 
-use crate::manifest::{Manifest, SavedShare};
+use crate::{
+    Missing, MissingKind, listing,
+    manifest::{Manifest, SavedShare},
+};
 
 const CALLS_AT_ONCE: usize = 64;
 /// Leaves generations for later revocations, however wrong the clock is.
@@ -52,12 +55,20 @@ pub(super) async fn restore_names(
     call_all(client, copies).await.map(drop)
 }
 
-pub(super) async fn restore_settings(client: &Client, manifest: &Manifest) -> Result<(), Error> {
-    let accounts = client.store().usage().await?.into_iter();
-    let with_quotas = BTreeSet::from_iter(accounts.filter(|it| !it.is_default).map(|it| it.user));
-    // Each change of a quota outdates any other that is under way.
-    for (user, &quota_bytes) in manifest.quotas.iter().filter(|it| !with_quotas.contains(&**it.0)) {
-        client.store().set_quota(user, Some(quota_bytes)).await?;
+/// Returns the settings that the cluster has no room for.
+pub(super) async fn restore_settings(
+    client: &Client,
+    manifest: &Manifest,
+) -> crate::Result<Vec<Missing>> {
+    let (authority, origin) = listing::identify(client).await?;
+    // The backup's own cluster has had all of these, and unless it has lost commits, has nothing older.
+    let was_forced =
+        listing::forcings(client).await?.first() > manifest.forcings.first().or(Some(&0));
+    if (authority, origin) == (manifest.authority, manifest.origin) && !was_forced {
+        return Ok(Vec::new());
+    }
+    for (user, &quota_bytes) in &manifest.quotas {
+        client.store().restore_quota(user, quota_bytes).await?;
     }
     // Any change that an operator has made has a later version.
     let change = |shard, setting| ChangeSetting { shard, setting, version: 0 };
@@ -65,19 +76,34 @@ pub(super) async fn restore_settings(client: &Client, manifest: &Manifest) -> Re
         manifest.limits.iter().map(|(name, &seats)| Setting::Limit { name: name.clone(), seats });
     // A share that the nodes' configuration gives must stay one that it can change.
     let in_force = client.settings().await?.shares;
-    let shares = manifest.shares.iter().filter_map(|(user, &SavedShare { weight, priority })| {
-        let share = UserShare { weight, priority };
-        (in_force.get(user) != Some(&share))
-            .then(|| Setting::Share { user: user.clone(), share: Some(share) })
-    });
+    let shares = manifest.shares.iter().filter_map(
+        |(user, &SavedShare { weight, priority, is_configured })| {
+            let share = UserShare { weight, priority };
+            let is_settled = match in_force.get(user) {
+                Some(present) => is_configured || *present == share,
+                None => is_configured && authority == manifest.authority,
+            };
+            (!is_settled).then(|| Setting::Share { user: user.clone(), share: Some(share) })
+        },
+    );
     // Shard 0 comes last, so that an interrupted restore does not take a share for done.
     let others = shares.clone().flat_map(|share| {
         let shards = ShardId::all(client.leaders().shard_count()).filter(|&it| it != SEATS_SHARD);
         shards.map(move |shard| change(shard, share.clone()))
     });
     call_all(client, others).await?;
-    let had_room = call_all(client, shares.chain(limits).map(|it| change(SEATS_SHARD, it))).await?;
-    if had_room.contains(&false) { Err(Error::TooManySettings) } else { Ok(()) }
+    let all = Vec::from_iter(shares.chain(limits));
+    let had_room = call_all(client, all.iter().map(|it| change(SEATS_SHARD, it.clone()))).await?;
+    let reason = Error::TooManySettings.to_string();
+    let missing = all.iter().zip(had_room).filter(|it| !it.1).map(|(setting, _)| match setting {
+        Setting::Share { user, .. } => {
+            Missing::new(MissingKind::Setting, "share", user, "", &reason)
+        }
+        Setting::Limit { name, .. } => {
+            Missing::new(MissingKind::Setting, "limit", "", name, &reason)
+        }
+    });
+    Ok(missing.collect())
 }
 
 async fn call_all<C: ShardCall>(
@@ -85,5 +111,5 @@ async fn call_all<C: ShardCall>(
     calls: impl Iterator<Item = C>,
 ) -> Result<Vec<C::Answer>, Error> {
     let call = |it: C| async move { client.leaders().call(&it).await };
-    Ok(stream::iter(calls).map(call).buffer_unordered(CALLS_AT_ONCE).try_collect().await?)
+    Ok(stream::iter(calls).map(call).buffered(CALLS_AT_ONCE).try_collect().await?)
 }

@@ -69,6 +69,10 @@ pub struct ArchiveSegment {
     /// Once its time is up, the pinned jobs that are all that it is still kept for.
     #[serde(default)]
     kept_for: Option<BTreeSet<JobId>>,
+    /// How many blocks its earlier files had. The present one's are numbered on from those, so a
+    /// reader who was partway through an earlier file misses none.
+    #[serde(default)]
+    pub replaced_blocks: u32,
 }
 
 /// A blob in the store, and where its parts begin. Only `shard/archive/format.rs` knows what is in them.
@@ -84,6 +88,9 @@ pub struct SegmentBlob {
     pub needed: RootTags,
     /// The same, for the spare ones.
     pub spare: RootTags,
+    /// Which rule made those lists. A leader makes them again if it has a later one.
+    #[serde(default)]
+    pub lists_version: u32,
 }
 
 /// A list of objects that the collector can read in one step.
@@ -248,9 +255,20 @@ impl JobArchive {
             latest_end_unix_us,
             has_public_jobs: jobs.iter().any(|job| job.is_public),
             kept_for: None,
+            replaced_blocks: 0,
         };
         self.segments.insert(self.next_number, Arc::new(segment));
         self.next_number += 1;
+    }
+
+    /// Gives a segment a file that has the same jobs, unless its lists are as new already.
+    pub(super) fn replace_file(&mut self, number: u32, file: SegmentBlob) {
+        let is_older = |it: &&mut Arc<ArchiveSegment>| it.file.lists_version < file.lists_version;
+        if let Some(segment) = self.segments.get_mut(&number).filter(is_older).map(Arc::make_mut) {
+            let count = segment.file.blocks.len() as u32;
+            segment.replaced_blocks = segment.replaced_blocks.saturating_add(count);
+            segment.file = file;
+        }
     }
 
     /// Records jobs that have expired without ever being in a segment.

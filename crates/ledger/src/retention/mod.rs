@@ -50,6 +50,17 @@ pub struct Archival {
     pub now: Duration,
 }
 
+/// Says that a segment's lists of objects have been brought up to date.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relisting {
+    /// The segment.
+    pub number: u32,
+    /// Where its jobs are now.
+    pub file: SegmentBlob,
+    /// Who has stored the file, unless the old one lacked nothing and stays.
+    pub receipts: Option<Vec<Receipt>>,
+}
+
 /// The finished jobs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct FinishedJobs {
@@ -150,6 +161,12 @@ impl Ledger {
         let jobs = Vec::from_iter(jobs);
         self.retention.archive.add(&jobs, owner, file, self.retention.clock);
         self.remove_stale_entries(SWEEP_STEP_PER_JOB * jobs.len());
+    }
+
+    pub(crate) fn relist(&mut self, Relisting { number, file, receipts }: Relisting) {
+        if receipts.is_none_or(|it| self.roster.accepts_receipts(&it)) {
+            self.retention.archive.replace_file(number, file);
+        }
     }
 
     pub(crate) fn expire(&mut self, now: Duration, keep: Duration) {

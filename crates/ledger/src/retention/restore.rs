@@ -1,9 +1,9 @@
 //! Takes in pinned jobs from a backup. They arrive in a segment, and are never in the ledger whole.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiln_protocol::job_pins::PinChange;
-use kiln_types::{JobId, JobKey, Object, Outcome, Receipt};
+use kiln_types::{JobKey, Object, Outcome, Receipt};
 use serde::{Deserialize, Serialize};
 
 use super::{ArchivedJob, SegmentBlob};
@@ -32,20 +32,23 @@ pub struct RestoredJob {
 }
 
 impl Ledger {
-    /// Pins each job, and first adds it unless the shard has it or remembers that it has gone.
+    /// Adds and pins each job, unless the shard remembers that it has gone. A finished job that the
+    /// shard has moves to the new segment, since its old record may be lost, or lead to lost packs.
     pub(crate) fn restore(&mut self, Restoration { jobs, file, receipts }: Restoration) {
         if !self.roster.accepts_receipts(&receipts) || self.archive().is_out_of_numbers() {
             return;
         }
-        let is_new = |id: JobId| !self.has_job(id) && self.gone(id).is_none();
-        let new = Vec::from_iter(jobs.iter().filter(|it| is_new(it.job.id)));
-        for RestoredJob { job, key, .. } in &new {
-            if let Some(key) = key.filter(|&key| self.find_job(job.id, Some(key)).is_none()) {
-                self.keys.insert(key, job.id);
+        let (mut taken, mut seen) = (Vec::new(), BTreeSet::new());
+        for RestoredJob { job, key, .. } in jobs.iter().filter(|it| seen.insert(it.job.id)) {
+            let was_here = self.release(job.id).is_some() || self.retention.archive.remove(job.id);
+            if was_here || !self.has_job(job.id) && self.gone(job.id).is_none() {
+                if let Some(key) = key.filter(|&key| self.find_job(job.id, Some(key)).is_none()) {
+                    self.keys.insert(key, job.id);
+                }
+                taken.push(job.clone());
             }
         }
-        let new = Vec::from_iter(new.into_iter().map(|it| it.job.clone()));
-        self.retention.archive.add(&new, None, file, self.retention.clock);
+        self.retention.archive.add(&taken, None, file, self.retention.clock);
         for RestoredJob { job, pinned_for, .. } in jobs {
             self.change_pin(job.id, job.user, PinChange::Keep(pinned_for));
         }

@@ -36,6 +36,7 @@ fn archival(jobs: Vec<JobId>, owner: Option<Arc<str>>, now: Duration) -> Archiva
         blocks: Box::default(),
         needed: Default::default(),
         spare: Default::default(),
+        lists_version: 0,
     };
     Archival { jobs, owner, file, receipts: Vec::new(), now }
 }

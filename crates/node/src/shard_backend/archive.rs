@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use kiln_shard::{BlobError, BlobStore, StoredBlob};
+use kiln_shard::{BlobError, BlobStore, StoredBlob, ThirdCopy};
 use kiln_store::{Durability, Store, StoreError};
 use kiln_types::{Object, PackId};
 use tokio::{
@@ -20,7 +20,12 @@ pub(crate) struct SegmentStore {
 
 #[async_trait::async_trait]
 impl BlobStore for SegmentStore {
-    async fn write(&self, owner: Option<Arc<str>>, bytes: Bytes) -> Result<StoredBlob, BlobError> {
+    async fn write(
+        &self,
+        owner: Option<Arc<str>>,
+        bytes: Bytes,
+        third: ThirdCopy,
+    ) -> Result<StoredBlob, BlobError> {
         let store = &self.store;
         let scratch = owner.map_or_else(|| store.scratch(), |it| store.scratch_for(it));
         // This write must not wait for disk space, because other users' segments are queued behind
@@ -29,8 +34,9 @@ impl BlobStore for SegmentStore {
         self.on_bulk(async move {
             let blob = [scratch.write_deduplicated(bytes).await?];
             let (mut stored, receipts) = scratch.persist(&blob, Durability::Output).await?;
-            // The ledger has three copies or more, and is about to let go of these jobs.
-            scratch.await_third_copies().await?;
+            if third == ThirdCopy::Needed {
+                scratch.await_third_copies().await?;
+            }
             Ok(StoredBlob { object: stored.remove(0), receipts, hold: Box::new(scratch) })
         })
         .await

@@ -156,6 +156,12 @@ impl StoreClient {
         }
     }
 
+    /// Sets a user's quota as a backup has it, unless an operator has ever set or lifted it.
+    pub async fn restore_quota(&self, user: &str, quota_bytes: u64) -> Result<()> {
+        let restore = AccountCommand::RestoreQuota { user: user.into(), quota_bytes };
+        self.cluster().catalog.write(ShardId(0), Command::Account(restore)).await.map(drop)
+    }
+
     /// This user's pins or, for an operator, everyone's. An object is listed once for each of its pins.
     pub async fn pins(&self) -> Result<Vec<Pin>> {
         let catalog = &self.cluster().catalog;

@@ -6,7 +6,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use kiln_format::{BlobBuilder, Chunk, Chunker, Hash, Link, MerkleNode, Packer, Part, TreeBuilder};
+use kiln_format::{BlobBuilder, Chunk, Chunker, Hash, Link, MerkleNode, Packer, Part};
 use kiln_types::{Handle, Object, PackId};
 use tokio::{task::JoinSet, time::Instant};
 
@@ -67,10 +67,12 @@ impl StoreClient {
 }
 
 impl RecordUpload {
-    /// An upload that may link to all that this has flushed, but does not hold it.
-    pub async fn successor(&mut self) -> Result<Self> {
+    /// An upload that holds nothing of this one's. If all that this has flushed `is_kept` by something
+    /// else, it may link to that.
+    pub async fn successor(&mut self, is_kept: bool) -> Result<Self> {
         let next = self.client.upload_records().await?;
-        Ok(Self { stored: std::mem::take(&mut self.stored), sent_bytes: self.sent_bytes, ..next })
+        let stored = if is_kept { std::mem::take(&mut self.stored) } else { HashMap::new() };
+        Ok(Self { stored, sent_bytes: self.sent_bytes, ..next })
     }
 
     /// Adds a few megabytes of records. Chunks that the cluster has are not sent again.
@@ -136,29 +138,33 @@ impl RecordUpload {
         Ok(self.client.cluster().hinted(handle, self.pack_of(&handle.hash)?))
     }
 
-    /// Stores `bytes` as a blob, and a tree that has it and `objects`, which have been flushed. Returns
-    /// the blob and the tree.
-    pub async fn add_bundle(&mut self, bytes: Bytes, objects: &[Object]) -> Result<[Object; 2]> {
+    /// Stores `bytes` as a blob, and flushes.
+    pub async fn add_blob(&mut self, bytes: Bytes) -> Result<Object> {
         let (mut chunker, mut blob) = (Chunker::default(), BlobBuilder::default());
         for chunk in [chunker.push(&bytes), chunker.finish()].concat() {
             blob.push(&mut self.packer, &Chunk::new(chunk))?;
         }
-        let (blob, mut tree) = (blob.finish(&mut self.packer)?, TreeBuilder::default());
-        let roots = objects.iter().filter_map(|it| self.client.hinted_root(it));
-        for (number, root) in roots.chain([blob]).enumerate() {
-            tree.push(&mut self.packer, format!("{number:012}"), root, false)?;
-        }
-        let tree = tree.finish(&mut self.packer)?;
+        let blob = blob.finish(&mut self.packer)?;
         self.flush().await?;
-        let hinted = |it: Link| self.client.cluster().hinted(it.handle(), it.pack);
-        Ok([blob, tree].map(|it| hinted(self.packer.settled(it))))
+        Ok(self.client.cluster().hinted(blob.handle(), self.packer.settled(blob).pack))
+    }
+
+    /// Waits until all that has been flushed is durable, and holds it afresh. Call it before committing
+    /// a reference to any of that, and again after: a collection that began meanwhile sees only the hold.
+    pub async fn secure(&self) -> Result<()> {
+        self.upload.await_copies(Instant::now() + self.client.patience()).await?;
+        self.upload.hold().await.map(drop)
     }
 
     /// Has a node check that all of an object is durable, hold it and make it findable. It is not pinned.
+    /// One that has too many parts to check is left to be found by its hint.
     pub async fn commit(&self, object: &Object) -> Result<()> {
         let root = self.client.root(object).await?;
         let deadline = Instant::now() + self.client.patience();
-        Ok(self.commit_by(root, Deadlines { if_missing: deadline, otherwise: deadline }).await?)
+        match self.commit_by(root, Deadlines { if_missing: deadline, otherwise: deadline }).await {
+            Ok(()) | Err(VerifyError::TooLarge) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Whether the copy that an old object's hint leads to could be committed. This does not wait for

@@ -262,7 +262,7 @@ impl Upload {
     }
 
     /// Renews the holds on all used packs. Returns how long they last, if the catalog has said.
-    async fn hold(&self) -> Result<Option<Duration>> {
+    pub async fn hold(&self) -> Result<Option<Duration>> {
         let all = Vec::from_iter(self.used.lock().keys().copied());
         let parts = all.iter().map(|&pack| (pack, self.part_of(pack))).collect();
         let HoldOutcome { missing, valid, .. } =
@@ -278,7 +278,7 @@ impl Upload {
     ///
     /// For about half a second it also waits for every holder to be listed, because placement uses
     /// that list.
-    async fn await_copies(&self, deadline: Instant) -> Result<()> {
+    pub async fn await_copies(&self, deadline: Instant) -> Result<()> {
         let (mut unconfirmed, mut pause) = (self.used.lock().clone(), MIN_POLL);
         loop {
             let packs = Vec::from_iter(unconfirmed.keys().copied());

@@ -17,8 +17,13 @@ use parking_lot::Mutex;
 /// Stores blobs as durably as jobs' outputs.
 #[async_trait::async_trait]
 pub trait BlobStore: Send + Sync + 'static {
-    /// Returns once the blob is on three nodes, or on all if there are fewer. If it has an `owner`, it must fit in that user's quota.
-    async fn write(&self, owner: Option<Arc<str>>, bytes: Bytes) -> Result<StoredBlob, BlobError>;
+    /// Returns once the blob is durable. If it has an `owner`, it must fit in that user's quota.
+    async fn write(
+        &self,
+        owner: Option<Arc<str>>,
+        bytes: Bytes,
+        third: ThirdCopy,
+    ) -> Result<StoredBlob, BlobError>;
 
     /// Part of a blob that was written here or on another node.
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes, BlobError>;
@@ -38,6 +43,15 @@ pub trait BlobStore: Send + Sync + 'static {
     async fn stranded_among(&self, _packs: Vec<PackId>) -> BTreeSet<PackId> {
         BTreeSet::new()
     }
+}
+
+/// Whether a write needs a third copy, in a cluster that has three nodes to store it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ThirdCopy {
+    /// It takes the place of something that has three.
+    Needed,
+    /// Repair makes that copy later if no node has room for it now, as it does for an upload.
+    IfRoom,
 }
 
 /// A blob that has just been written.
@@ -84,7 +98,12 @@ impl MemoryBlobs {
 
 #[async_trait::async_trait]
 impl BlobStore for MemoryBlobs {
-    async fn write(&self, _owner: Option<Arc<str>>, bytes: Bytes) -> Result<StoredBlob, BlobError> {
+    async fn write(
+        &self,
+        _owner: Option<Arc<str>>,
+        bytes: Bytes,
+        _: ThirdCopy,
+    ) -> Result<StoredBlob, BlobError> {
         let mut blobs = self.0.lock();
         // A blob's place in the list stands in for its hash.
         let mut handle =

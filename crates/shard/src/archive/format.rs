@@ -11,12 +11,12 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use kiln_ledger::{Job, JobContent, SegmentBlob, SegmentBlock};
-use kiln_types::{Home, JobId, Object, PackId, RootTags};
+use kiln_types::{JobId, Object, PackId, RootTags};
 use kiln_upgrade::{ReadError, Stored};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    references::{Need, objects_of, reusable_roots},
+    references::{LISTS_VERSION, Need, objects_of, pack_of, reusable_roots, without_holders},
     summaries::{JobSummary, SegmentSummary},
 };
 
@@ -74,7 +74,14 @@ pub(crate) struct SegmentLayout {
 impl SegmentLayout {
     pub(crate) fn in_blob(self, object: Object) -> SegmentBlob {
         let Self { index, blocks, needed, spare } = self;
-        SegmentBlob { object, index, blocks: blocks.into(), needed, spare }
+        SegmentBlob {
+            object,
+            index,
+            blocks: blocks.into(),
+            needed,
+            spare,
+            lists_version: LISTS_VERSION,
+        }
     }
 }
 
@@ -182,15 +189,8 @@ fn references(id: JobId, job: &Job, need: Need, stored_bytes: u64) -> Vec<JobRef
     for task in job.tasks.scan(0) {
         packs.extend(reusable_roots(job, &task));
         for (object, _) in objects_of(job, &task).filter(|&(_, its_need)| its_need == need) {
-            // The collector finds holders in the catalog.
-            let (pack, home) = match object.home {
-                Home::Pack { pack, .. } => (Some(pack), Home::Pack { pack, holders: Vec::new() }),
-                _ => (None, Home::Unknown),
-            };
-            objects.extend(
-                seen.insert((object.handle, pack))
-                    .then_some(Object { handle: object.handle, home }),
-            );
+            let is_new = seen.insert((object.handle, pack_of(object)));
+            objects.extend(is_new.then(|| without_holders(object)));
         }
     }
     objects.sort_by_key(|it| it.handle);

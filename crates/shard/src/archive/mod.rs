@@ -8,6 +8,7 @@ mod blobs;
 pub(crate) mod format;
 mod reader;
 pub(crate) mod references;
+mod relist;
 pub(crate) mod summaries;
 pub(crate) mod transfer;
 pub(crate) mod writer;
@@ -18,7 +19,8 @@ use kiln_protocol::session::Retention;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-pub use self::blobs::{BlobError, BlobStore, MemoryBlobs, StoredBlob};
+pub use self::blobs::{BlobError, BlobStore, MemoryBlobs, StoredBlob, ThirdCopy};
+pub use self::transfer::check_record;
 pub(crate) use self::{
     format::JobReferences,
     reader::{ArchiveReader, HOLDERS_BACK_WITHIN, JobDetail},

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kiln_ledger::{ArchivedJob, Job, Task};
-use kiln_protocol::backup::{JobPage, JobRefusal};
+use kiln_protocol::backup::{JobPage, JobRecord, JobRefusal};
 use kiln_types::{Handle, Home, JobId, Object, Outcome};
 
 use super::{
     format::{self, JOB},
-    references::{Need, objects_of},
+    references::{Need, objects_of, without_holders},
 };
 
 /// A page ends at either of these. They keep the leader's pause short, and the page well inside a frame.
@@ -30,11 +30,11 @@ impl PageDraft {
     pub(crate) fn of(id: JobId, job: &Job, from: usize) -> Option<Self> {
         let given = job.outputs().chain(job.outcome()?.objects());
         let outputs = given.filter(|it| from == 0 && !matches!(it.home, Home::Inline(_)));
-        let outputs = BTreeMap::from_iter(outputs.map(|it| (it.handle, it.clone())));
+        let outputs = BTreeMap::from_iter(outputs.map(|it| (it.handle, without_holders(it))));
         let (mut tasks, mut logs, mut size_bytes) = (Vec::new(), Vec::new(), 0);
         for task in job.tasks.scan(from).take(PAGE_TASKS) {
             let needed = objects_of(job, &task).filter(|it| it.1 == Need::Needed).map(|it| it.0);
-            logs.extend(needed.filter(|it| !outputs.contains_key(&it.handle)).cloned());
+            logs.extend(needed.filter(|it| !outputs.contains_key(&it.handle)).map(without_holders));
             size_bytes += task.spec.size_bytes()
                 + task.outcome().map_or(0, Outcome::size_bytes)
                 + task.logs().map(Object::size_bytes).sum::<usize>();
@@ -66,10 +66,16 @@ impl PageDraft {
     }
 }
 
-/// The job that was cut into `sections`. An object that has no new home is as if it had been collected.
+/// Fails if a shard could not put the job `id` together from these sections of its pages.
+pub fn check_record(id: JobId, sections: Vec<Bytes>) -> Result<(), JobRefusal> {
+    assemble(id, &JobRecord { sections, is_own: true }, &BTreeMap::new()).map(drop)
+}
+
+/// The job that was cut into pages, with the objects that have new `homes` in those. Any other object of
+/// another cluster's record is as if it had been collected.
 pub(crate) fn assemble(
     id: JobId,
-    sections: &[Bytes],
+    JobRecord { sections, is_own }: &JobRecord,
     homes: &BTreeMap<Handle, Home>,
 ) -> Result<Job, JobRefusal> {
     let (mut first, mut error) = (None, None);
@@ -88,10 +94,11 @@ pub(crate) fn assemble(
     first.iter_mut().for_each(|job| job.tasks = std::mem::take(&mut tasks));
     let unfinished = || JobRefusal::Unreadable("it is not that of this finished job".into());
     let mut job = first.filter(is_whole).ok_or_else(unfinished)?;
-    job.change_objects(|object| {
-        if !matches!(object.home, Home::Inline(_)) {
-            object.home = homes.get(&object.handle).cloned().unwrap_or(Home::Unknown);
-        }
+    job.change_objects(|object| match (&object.home, homes.get(&object.handle)) {
+        (Home::Inline(_), _) => {}
+        (_, Some(home)) => object.home = home.clone(),
+        (_, None) if *is_own => {}
+        (_, None) => object.home = Home::Unknown,
     });
     Ok(job)
 }

@@ -11,9 +11,8 @@ use kiln_protocol::NotLeader;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    BlobError, HOLDERS_BACK_WITHIN, HistorySettings, StoredBlob, format, off_thread,
-    references::{failing_code, logged_streams},
-    summaries::SegmentSummary,
+    BlobError, HOLDERS_BACK_WITHIN, HistorySettings, StoredBlob, ThirdCopy, format, off_thread,
+    references::printed_by, summaries::SegmentSummary,
 };
 use crate::{
     ShardServices,
@@ -27,10 +26,10 @@ const FEW_BLOB_BYTES: usize = 1 << 20;
 /// A new leader has more urgent work at first, and one that does not last should read nothing.
 const WARM_AFTER: Duration = Duration::from_secs(10);
 
-struct ArchiveWriter {
-    inbox: Inbox,
-    services: Arc<dyn ShardServices>,
-    settings: HistorySettings,
+pub(super) struct ArchiveWriter {
+    pub(super) inbox: Inbox,
+    pub(super) services: Arc<dyn ShardServices>,
+    pub(super) settings: HistorySettings,
     term: u64,
     /// When this leadership began, and the ledger's retention clock then.
     began: (Instant, Duration),
@@ -42,7 +41,7 @@ pub(crate) fn spawn(inbox: Inbox, services: Arc<dyn ShardServices>, term: u64, l
     let summaries = inbox.summaries.clone();
     tokio::spawn(async move {
         let writer = ArchiveWriter { inbox, services, settings, term, began };
-        _ = tokio::try_join!(writer.run(), writer.warm_summaries());
+        _ = tokio::try_join!(writer.run(), writer.warm_summaries(), writer.relist());
         summaries.clear();
     });
 }
@@ -166,16 +165,15 @@ impl ArchiveWriter {
         let encode = move || {
             if drops_blobs {
                 for (_, job) in &mut jobs {
-                    Arc::make_mut(job).drop_inner_blobs(|task| {
-                        failing_code(task).is_some() || logged_streams(task).next().is_some()
-                    });
+                    Arc::make_mut(job).drop_inner_blobs(|task| printed_by(task).next().is_some());
                 }
             }
             format::encode(&jobs)
         };
         let (bytes, layout, summary) = off_thread(&self.services, encode).await?;
+        // The ledger has three copies or more, and is about to let go of these jobs.
         let StoredBlob { object, receipts, hold } =
-            self.services.blobs().write(owner.clone(), bytes).await?;
+            self.services.blobs().write(owner.clone(), bytes, ThirdCopy::Needed).await?;
         let file = layout.in_blob(object);
         Ok((Archival { jobs: ids, owner, file, receipts, now: self.now() }, summary, hold))
     }
@@ -185,7 +183,7 @@ impl ArchiveWriter {
         self.began.1 + self.began.0.elapsed()
     }
 
-    async fn ask<T: Send + 'static>(
+    pub(super) async fn ask<T: Send + 'static>(
         &self,
         question: impl FnOnce(&Ledger) -> T + Send + 'static,
     ) -> Result<T, NotLeader> {

@@ -47,15 +47,21 @@ pub(crate) fn on_node(
 
 /// The events for a write to the catalog.
 pub(crate) fn on_catalog(catalog: &Catalog, peer: &Peer, command: &Command) -> Vec<AuditEvent> {
+    let on_quota = |user: &str, quota_bytes| {
+        let quota = match quota_bytes {
+            None => "default".into(),
+            Some(UNLIMITED_BYTES) => "unlimited".into(),
+            Some(quota_bytes) => format!("{quota_bytes} bytes"),
+        };
+        vec![AuditEvent::new(&peer.name, AuditAction::SetQuota, user, quota)]
+    };
     match command {
         _ if catalog.is_overtaken(command) => Vec::new(),
         Command::Account(AccountCommand::SetQuota { user, quota_bytes, .. }) => {
-            let quota = match *quota_bytes {
-                None => "default".into(),
-                Some(UNLIMITED_BYTES) => "unlimited".into(),
-                Some(quota_bytes) => format!("{quota_bytes} bytes"),
-            };
-            vec![AuditEvent::new(&peer.name, AuditAction::SetQuota, user, quota)]
+            on_quota(user, *quota_bytes)
+        }
+        Command::Account(AccountCommand::RestoreQuota { user, quota_bytes }) => {
+            on_quota(user, Some(*quota_bytes))
         }
         Command::Unpin { handle, user, seen_version } if peer.role == Role::Operator => {
             let is_ended = |owner: &&str| user.as_deref().is_none_or(|user| user == *owner);

@@ -24,7 +24,7 @@ use super::{
 use crate::{
     LocalShards,
     archive::{
-        BlobError, JobDetail, StoredBlob, format, off_thread,
+        BlobError, JobDetail, StoredBlob, ThirdCopy, format, off_thread,
         transfer::{PageDraft, assemble},
     },
     audit,
@@ -51,13 +51,20 @@ pub(super) fn add_routes(shards: &LocalShards, router: &mut Router) {
     shards.route(router, restore_name);
     shards.route(router, restore_pin);
     // A huge job takes longer than a caller waits. So the work outlives the call, and the repeat waits
-    // for its turn, and finds it done.
-    let turn = Arc::new(Mutex::new(()));
+    // for its turn, and finds the answer.
+    let last = Arc::new(Mutex::new(None::<(u64, Refused)>));
     shards.route(router, move |inbox, peer, call: RestoreJobs| {
-        let turn = turn.clone().lock_owned();
+        let last = last.clone().lock_owned();
         async move {
-            let turn = turn.await;
-            let work = async move { (restore_jobs(inbox, peer, call).await, turn).0 };
+            let (mut last, request) = (last.await, call.request);
+            if let Some((_, refused)) = last.as_ref().filter(|it| it.0 == request) {
+                return Ok(refused.clone());
+            }
+            let work = async move {
+                let refused = restore_jobs(inbox, peer, call).await?;
+                *last = Some((request, refused.clone()));
+                Ok(refused)
+            };
             tokio::spawn(work).await.map_err(|_| NotLeader)?
         }
     });
@@ -136,25 +143,13 @@ async fn restore_jobs(
     call: RestoreJobs,
 ) -> Result<Refused, NotLeader> {
     let ids = Vec::from_iter(call.jobs.iter().map(|it| it.0));
-    let unpinned = async || {
-        let ids = ids.clone();
-        let ask = inbox.ask_confirmed(move |_, ShardState { ledger, .. }| {
-            let unpinned = ids.into_iter().filter(|&id| !ledger.pins().has(id));
-            Vec::from_iter(unpinned.map(|id| (id, ledger.has_job(id), ledger.gone(id).is_some())))
-        });
-        ask.await
+    let not_stored = |why: &dyn ToString| JobRefusal::NotStored(why.to_string());
+    let held = inbox.archive.services().hold_epoch().await;
+    let (restoration, mut unreadable, _hold) = match store(&inbox, call).await {
+        Ok(stored) => stored,
+        Err(error) => return Ok(ids.into_iter().map(|id| (id, not_stored(&error))).collect()),
     };
-    if unpinned().await?.is_empty() {
-        return Ok(Vec::new());
-    }
-    let services = inbox.archive.services();
-    let held = services.hold_epoch().await;
-    let bundle = services.admit_again(&peer.name, vec![call.bundle.into()], Vec::new());
-    bundle.await.map_err(|_| NotLeader)?;
-    let (restoration, unreadable, _hold) = store(&inbox, call).await.map_err(|error| {
-        tracing::warn!(%error, "cannot restore jobs yet");
-        NotLeader
-    })?;
+    let blob = restoration.file.object.handle;
     for ArchivedJob { id, user, .. } in restoration.jobs.iter().map(|it| &it.job) {
         let event = audit::on_others(&peer, AuditAction::RestorePin, user, id);
         audit_log::record(&inbox, event).await?;
@@ -162,14 +157,19 @@ async fn restore_jobs(
     let command = Box::new(LedgerCommand::Restore(Box::new(restoration)));
     let room = inbox.log_budget.reserve(&command).await;
     inbox.call(|reply| LeaderCall::Feed { command, held: Some(held), room, reply }).await?;
-    let explain = |(id, is_here, has_gone)| match unreadable.get(&id) {
-        Some(refusal) => Ok((id, JobRefusal::clone(refusal))),
-        None if is_here => Ok((id, JobRefusal::TooManyPins)),
-        None if has_gone => Ok((id, JobRefusal::Gone)),
-        // One of the segment's holders has just gone down, so the caller asks again.
-        None => Err(NotLeader),
-    };
-    unpinned().await?.into_iter().map(explain).collect()
+    let explain = inbox.ask(move |_, ShardState { ledger, .. }| {
+        let refusal = |id| match ledger.archive().locate(id) {
+            Some((_, segment)) if segment.file.object.handle == blob => {
+                (!ledger.pins().has(id)).then_some(JobRefusal::TooManyPins)
+            }
+            _ if ledger.gone(id).is_some() => Some(JobRefusal::Gone),
+            _ if ledger.job(id).is_some_and(|it| it.outcome().is_none()) => Some(JobRefusal::Live),
+            _ => Some(not_stored(&"too few of the nodes that took it are still up")),
+        };
+        let explain = |id| Some((id, unreadable.remove(&id).or_else(|| refusal(id))?));
+        ids.into_iter().filter_map(explain).collect()
+    });
+    explain.await
 }
 
 /// Writes the jobs that can be read to a segment. Also returns the others, and the segment's hold.
@@ -180,11 +180,13 @@ async fn store(
     let services = inbox.archive.services();
     let bytes = services.blobs().read(&records, 0..records.handle.len_bytes).await?;
     let encode = move || {
-        let JobRecords { sections, objects } = postcard::from_bytes(&bytes).unwrap_or_default();
+        let JobRecords { jobs: records, objects } =
+            postcard::from_bytes(&bytes).unwrap_or_default();
+        let mut records = records.into_iter();
         let homes = objects.into_iter().map(|it| (it.handle, it.home)).collect();
         let (mut whole, mut restored, mut unreadable) = (Vec::new(), Vec::new(), BTreeMap::new());
-        for (place, (id, pinned_for)) in jobs.into_iter().enumerate() {
-            match assemble(id, sections.get(place).map_or(&[], |it| it), &homes) {
+        for (id, pinned_for) in jobs {
+            match assemble(id, &records.next().unwrap_or_default(), &homes) {
                 Ok(job) => {
                     let key = job.key().filter(|key| key.shard(shard_count) == shard);
                     restored.push(RestoredJob { job: ArchivedJob::of(id, &job), key, pinned_for });
@@ -196,6 +198,7 @@ async fn store(
         (format::encode(&whole), restored, unreadable)
     };
     let ((bytes, layout, _), jobs, unreadable) = off_thread(services, encode).await?;
-    let StoredBlob { object, receipts, hold } = services.blobs().write(None, bytes).await?;
+    let StoredBlob { object, receipts, hold } =
+        services.blobs().write(None, bytes, ThirdCopy::IfRoom).await?;
     Ok((Restoration { jobs, file: layout.in_blob(object), receipts }, unreadable, hold))
 }

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use crate::{
     archive::{
         ArchiveReader, BlobError, JobReferences, off_thread,
-        references::{Need, objects_of, reusable_roots},
+        references::{LISTS_VERSION, Need, objects_of, reusable_roots},
     },
     leader::Inbox,
 };
@@ -157,12 +157,16 @@ fn next_blocks(
 ) -> (Vec<BlockToRead>, Option<LiveObjectsCursor>) {
     let (mut unread, mut item_count) = (Vec::new(), 0);
     for (step, (number, segment)) in archive.segments(first_number..u32::MAX).enumerate() {
-        let keeps_spare = segment.written_at >= spare_since
-            && archive.later_task_count(segment) < SPARE_TASKS_PER_USER;
-        let first = if number == first_number { blocks_done } else { 0 };
+        // An earlier rule may have called spare what a job needs.
+        let keeps_spare = segment.file.lists_version < LISTS_VERSION
+            || segment.written_at >= spare_since
+                && archive.later_task_count(segment) < SPARE_TASKS_PER_USER;
+        let replaced = segment.replaced_blocks as usize;
+        let first = if number == first_number { blocks_done.saturating_sub(replaced) } else { 0 };
         for (place, block) in segment.file.blocks.iter().enumerate().skip(first) {
             if item_count >= PAGE_ITEMS || step == PAGE_SEGMENTS {
-                let next = LiveObjectsCursor::Segment { number, blocks_done: place as u32 };
+                let next =
+                    LiveObjectsCursor::Segment { number, blocks_done: (replaced + place) as u32 };
                 return (unread, Some(next));
             }
             if keeps_spare || !block.is_spare {

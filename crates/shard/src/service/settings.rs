@@ -35,7 +35,14 @@ pub(super) fn add_routes(shards: &LocalShards, router: &mut Router) {
         let read = move |leader: &Leader, state: &ShardState| {
             let mut shares = leader.policy(state);
             shares.retain(|user, _| may_act_for(&peer, user));
-            Settings { version: state.settings.version, shares, limits: state.settings.limits() }
+            let configured =
+                shares.keys().filter(|it| !state.settings.has_share(it)).cloned().collect();
+            Settings {
+                version: state.settings.version,
+                shares,
+                configured,
+                limits: state.settings.limits(),
+            }
         };
         inbox.ask_confirmed(read).await
     });

@@ -1,0 +1,105 @@
+//! Asks a cluster what it keeps. Backups and restores both do.
+
+use futures::future::try_join_all;
+use kiln_client::Client;
+use kiln_objects::Pin;
+use kiln_protocol::{
+    GetRoster, JobGone,
+    backup::{ExportJob, ExportJobPins, ExportPins, ExportedJobPin, JobPage},
+    trust::REGISTRY_SHARD,
+    watch::JobLookupError,
+};
+use kiln_types::{Home, JobId, Object, ShardId};
+
+use crate::{Result, manifest::SavedPin};
+
+/// The cluster's authority and origin.
+pub(crate) async fn identify(client: &Client) -> Result<(u64, u64)> {
+    loop {
+        client.settings().await?;
+        if let Some(leader) = *client.leaders().watch(REGISTRY_SHARD).borrow() {
+            return Ok((client.credential().cluster_id(), leader.identity.origin));
+        }
+    }
+}
+
+/// How many times each shard's recovery has been forced. It fails unless every shard answers.
+pub(crate) async fn forcings(client: &Client) -> Result<Vec<u64>> {
+    let leaders = client.leaders();
+    let ask = async |shard| Ok(leaders.call(&GetRoster { shard }).await?.generation);
+    try_join_all(ShardId::all(leaders.shard_count()).map(ask)).await
+}
+
+/// Every pin in the cluster, and the objects that they keep.
+pub(crate) async fn pins(client: &Client) -> Result<(Vec<SavedPin>, Vec<Object>)> {
+    let (mut pins, mut objects) = (Vec::new(), Vec::new());
+    for shard in ShardId::all(client.leaders().shard_count()) {
+        let mut call = ExportPins { shard, after: None };
+        while let page @ [.., (_, last)] = &client.leaders().call(&call).await?[..] {
+            call.after = Some(last.handle);
+            for (user, Pin { handle, left_ms, packs, note, .. }) in page.iter().cloned() {
+                let hint = |&pack| Home::Pack { pack, holders: Vec::new() };
+                objects.push(Object { handle, home: packs.first().map_or(Home::Unknown, hint) });
+                pins.push(SavedPin {
+                    handle,
+                    user,
+                    left_ms,
+                    label: note.label.clone(),
+                    is_label_automatic: note.is_label_automatic,
+                    by: note.by.clone(),
+                    pinned_unix_ms: note.unix_ms,
+                    is_lost: false,
+                });
+            }
+        }
+    }
+    Ok((pins, objects))
+}
+
+/// Every pinned job in the cluster.
+pub(crate) async fn job_pins(client: &Client) -> Result<Vec<ExportedJobPin>> {
+    let mut pins = Vec::new();
+    for shard in ShardId::all(client.leaders().shard_count()) {
+        let mut call = ExportJobPins { shard, after: None };
+        while let page @ [.., last] = &client.leaders().call(&call).await?[..] {
+            call.after = Some(last.job);
+            pins.extend_from_slice(page);
+        }
+    }
+    Ok(pins)
+}
+
+/// What became of a request for a job's record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Export {
+    Whole,
+    Live,
+    /// The cluster has never had it, has lost it, or cannot give it.
+    Unreadable,
+    /// It was deleted, or has expired.
+    Gone,
+}
+
+/// Gives `take` each page of a job's record.
+pub(crate) async fn job(
+    client: &Client,
+    job: JobId,
+    mut take: impl FnMut(JobPage) -> Result<()>,
+) -> Result<Export> {
+    let mut next = Some(0);
+    while let Some(from) = next {
+        let page = match client.leaders().call(&ExportJob { job, from }).await {
+            Ok(Ok(Some(page))) => page,
+            Ok(Ok(None)) => return Ok(Export::Live),
+            Ok(Err(JobLookupError::Gone(JobGone::Deleted | JobGone::Expired))) => {
+                return Ok(Export::Gone);
+            }
+            Ok(Err(_)) => return Ok(Export::Unreadable),
+            // If the shards answer all else, the trouble is this job's, and must stop no other.
+            Err(_) => return forcings(client).await.map(|_| Export::Unreadable),
+        };
+        next = page.next;
+        take(page)?;
+    }
+    Ok(Export::Whole)
+}
