@@ -8,6 +8,6 @@ The blobs of a failed command's result now count as its log (`objects_of` in `sh
 Its tree of files is not. `kiln logs` fails if it cannot read them.
 
 Keeping only the last MiB of each stream was not built. It would need a second blob for each failure, and the user's quota already bounds the whole.
-Jobs that an earlier release archived keep the lists that it made, so their output still goes after a day.
+Jobs that an earlier release had archived kept the lists that it made, until [leaders came to mend those](../what-a-job-keeps.md).
 
 Test: `a_failed_commands_output_lasts_as_long_as_its_job`, which failed before the change.

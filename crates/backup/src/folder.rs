@@ -21,13 +21,12 @@ const FILE_MODE: u32 = 0o600;
 pub(crate) struct Folder {
     pub path: PathBuf,
     lock: File,
-    pub is_read_only: bool,
 }
 
 impl Folder {
     /// Keeps backups from changing it, for as long as it is open.
     pub fn open_to_read(path: &Path) -> Result<Self> {
-        Ok(Self { is_read_only: true, ..Self::lock(path, File::try_lock_shared)? })
+        Self::lock(path, File::try_lock_shared)
     }
 
     /// Makes the folder if it is new or empty, and refuses one that has anything but a backup.
@@ -54,7 +53,7 @@ impl Folder {
     fn lock(path: &Path, lock: fn(&File) -> Result<(), TryLockError>) -> Result<Self> {
         let file = File::open(path).map_err(Error::at(path))?;
         match lock(&file) {
-            Ok(()) => Ok(Self { path: path.into(), lock: file, is_read_only: false }),
+            Ok(()) => Ok(Self { path: path.into(), lock: file }),
             Err(TryLockError::WouldBlock) => Err(Error::Busy(path.into())),
             Err(TryLockError::Error(error)) => Err(Error::Io(path.into(), error)),
         }

@@ -15,6 +15,7 @@ mod folder;
 mod listing;
 mod manifest;
 mod name_changes;
+mod names;
 mod record;
 mod records;
 mod restore;
@@ -30,7 +31,7 @@ use std::{
 
 use serde::Serialize;
 
-pub use crate::{name_changes::NameChanges, restore::Backup, save::save};
+pub use crate::{name_changes::NameChanges, names::Names, restore::Backup, save::save};
 
 /// What a backup has, or what a restore has brought back.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -115,9 +116,9 @@ pub enum Error {
     LaterFormat { path: PathBuf, format: u32 },
     #[error("a file in {} was changed or damaged while it was in use; run this again", .0.display())]
     Changed(PathBuf),
-    #[error("line {} of {} is damaged; delete it, and after the restore revoke again whoever it was about", .1, .0.display())]
+    #[error("line {} of {} is damaged; delete it, and afterwards revoke again whoever it was about", .1, .0.display())]
     DamagedNameChange(PathBuf, usize),
-    #[error("the backup or the cluster's folder says that the credential of `{0}` is revoked; {1}")]
+    #[error("the credential of `{0}` has been revoked; {1}")]
     RevokedCredential(String, &'static str),
 }
 

@@ -1,10 +1,10 @@
 //! Asks a cluster what it keeps. Backups and restores both do.
 
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::Client;
 use kiln_objects::Pin;
 use kiln_protocol::{
-    GetRoster, JobGone,
+    GetRoster, JobGone, ShardCall,
     backup::{ExportJob, ExportJobPins, ExportPins, ExportedJobPin, JobPage},
     trust::REGISTRY_SHARD,
     watch::JobLookupError,
@@ -12,6 +12,8 @@ use kiln_protocol::{
 use kiln_types::{Home, JobId, Object, ShardId};
 
 use crate::{Result, manifest::SavedPin};
+
+const CALLS_AT_ONCE: usize = 64;
 
 /// The cluster's authority and origin.
 pub(crate) async fn identify(client: &Client) -> Result<(u64, u64)> {
@@ -102,4 +104,13 @@ pub(crate) async fn job(
         take(page)?;
     }
     Ok(Export::Whole)
+}
+
+/// Makes the calls, some at a time, and gives their answers in order.
+pub(crate) async fn call_all<C: ShardCall>(
+    client: &Client,
+    calls: impl Iterator<Item = C>,
+) -> Result<Vec<C::Answer>, kiln_client::Error> {
+    let call = |it: C| async move { client.leaders().call(&it).await };
+    Ok(stream::iter(calls).map(call).buffered(CALLS_AT_ONCE).try_collect().await?)
 }

@@ -3,7 +3,7 @@
 //! These types are the backup's own, so that no change elsewhere alters them. A new field needs
 //! `#[serde(default)]`.
 
-use std::{cmp::Reverse, collections::BTreeMap, fs, io, num::NonZeroU32};
+use std::{collections::BTreeMap, fs, io, num::NonZeroU32};
 
 use kiln_net::{Principal, Role};
 use kiln_protocol::backup::Enrolment;
@@ -134,18 +134,12 @@ impl Manifest {
         folder.write(&folder.manifest(), text.as_bytes())
     }
 
-    /// Moves each name on to where `changes` have it, and never back.
-    pub fn advance_names(&mut self, changes: impl Iterator<Item = SavedName>) {
-        self.names.extend(changes);
-        // A name is revoked into a generation, and may then be enrolled in it.
-        let progress = |it: &SavedName| Reverse((it.generation, it.standing != Standing::Revoked));
-        self.names.sort_by_cached_key(|it| (it.is_node, it.name.clone(), progress(it)));
-        self.names.dedup_by(|a, b| (a.is_node, &a.name) == (b.is_node, &b.name));
-    }
-
     /// Counts all that it lists, but for what is `missing`.
     pub fn summary(&self, missing: Vec<Missing>) -> Summary {
-        let people = self.names.iter().filter(|it| !it.is_node);
+        let people = self
+            .names
+            .iter()
+            .filter(|it| !it.is_node && Enrolment::from(*it).subject != Principal::everyone());
         let (revoked, users): (Vec<_>, _) = people.partition(|it| it.standing == Standing::Revoked);
         let count = |kind| missing.iter().filter(|it| it.kind == kind).count();
         Summary {

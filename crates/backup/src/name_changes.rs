@@ -1,20 +1,24 @@
 //! The record that a cluster's folder keeps of who was added or revoked from it.
 //!
-//! A backup cannot know of later revocations, and the farm that knew of them may be lost. The operator's
-//! folder is elsewhere, so a restore takes them from there. A name only moves forwards, so the order of
-//! the lines does not matter, and an old line does no harm.
+//! A farm that loses shard 0's commits loses revocations, and no backup knows of later ones. The operator's
+//! folder is elsewhere, so they are taken from there. A name only moves forwards, so the order of the lines
+//! does not matter, and an old line does no harm.
 
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 use kiln_protocol::backup::Enrolment;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result, manifest::SavedName};
+
+/// Has the record's inode and time of birth, which no copy of it has.
+const MARK: &str = "name-changes.mark";
 
 /// The file `name-changes.jsonl` in a cluster's folder. It is only ever appended to.
 pub struct NameChanges {
@@ -35,18 +39,60 @@ impl NameChanges {
         Self { folder: folder.into(), path: folder.join("name-changes.jsonl") }
     }
 
-    /// Durably notes where a name now stands in the cluster whose authority has this id.
-    pub fn add(&self, authority: u64, name: Enrolment) -> Result<()> {
-        self.append(&[NameChange { authority, name: name.into() }])
+    /// Durably notes where some names now stand in the cluster whose authority has this id.
+    pub fn add(&self, authority: u64, names: impl IntoIterator<Item = Enrolment>) -> Result<()> {
+        let change = |it: Enrolment| NameChange { authority, name: it.into() };
+        self.append(&Vec::from_iter(names.into_iter().map(change)))
     }
 
-    /// Adds all that `other` has.
+    /// Adds all that `other` has, and is the original only if that was.
     pub fn inherit(&self, other: &Self) -> Result<()> {
-        self.append(&other.read()?)
+        self.append(&other.read()?)?;
+        if other.is_copy() { self.write_mark("a copy") } else { self.mark_as_original() }
     }
 
-    pub(crate) fn under(&self, authority: u64) -> Result<impl Iterator<Item = SavedName>> {
-        Ok(self.read()?.into_iter().filter(move |it| it.authority == authority).map(|it| it.name))
+    /// Every line about the cluster whose authority has this id.
+    pub fn under(&self, authority: u64) -> Result<Vec<Enrolment>> {
+        let lines = self.read()?.into_iter().filter(|it| it.authority == authority);
+        Ok(lines.map(|it| Enrolment::from(&it.name)).collect())
+    }
+
+    /// Whether it has been copied or deleted since it was marked, and so may lack later lines.
+    pub fn is_copy(&self) -> bool {
+        match fs::read_to_string(self.folder.join(MARK)) {
+            Ok(mark) => self.stamp().ok() != Some(mark),
+            Err(error) => error.kind() != io::ErrorKind::NotFound,
+        }
+    }
+
+    /// Notes that it lacks nothing that matters, so that a later copy can be told from it.
+    pub fn mark_as_original(&self) -> Result<()> {
+        self.append(&[])?;
+        self.write_mark(&self.stamp().map_err(Error::at(&self.path))?)
+    }
+
+    /// The same, for the folder of an earlier release, which has no mark.
+    pub fn mark_if_unmarked(&self) -> Result<()> {
+        if self.folder.join(MARK).exists() { Ok(()) } else { self.mark_as_original() }
+    }
+
+    fn stamp(&self) -> io::Result<String> {
+        let file = fs::metadata(&self.path)?;
+        let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        Ok(format!("{} {}\n", file.ino(), born.unwrap_or_default().as_nanos()))
+    }
+
+    /// A mark that is cut short makes it a copy, which is safe.
+    fn write_mark(&self, mark: &str) -> Result<()> {
+        let path = self.folder.join(MARK);
+        let write = || {
+            let mut file =
+                File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+            file.write_all(mark.as_bytes())?;
+            file.sync_all()?;
+            File::open(&self.folder)?.sync_all()
+        };
+        write().map_err(Error::at(&path))
     }
 
     /// It writes once, so that commands that run at the same time do not mix their lines.
@@ -83,7 +129,7 @@ mod tests {
     use kiln_net::{Principal, Role};
 
     use super::*;
-    use crate::manifest::Manifest;
+    use crate::Names;
 
     fn person(name: &str, generation: u32, role: Option<Role>) -> Enrolment {
         Enrolment { subject: Principal::Person(name.into()), generation, role }
@@ -94,14 +140,34 @@ mod tests {
         let (folder, user) = (tempfile::tempdir().unwrap(), Some(Role::User));
         let changes = NameChanges::of(folder.path());
         for it in [person("ada", 1, user), person("ada", 1, None), person("bob", 0, user)] {
-            changes.add(7, it).unwrap();
+            changes.add(7, [it]).unwrap();
         }
-        changes.add(8, person("ada", 2, None)).unwrap();
-        let names = [person("ada", 0, user), person("bob", 1, None)].map(Into::into).into();
-        let mut manifest = Manifest { names, ..Manifest::default() };
-        manifest.advance_names(changes.under(7).unwrap());
-        let names = Vec::from_iter(manifest.names.iter().map(Enrolment::from));
+        changes.add(8, [person("ada", 2, None)]).unwrap();
+        let mut names = Names::from_iter([person("ada", 0, user), person("bob", 1, None)]);
+        names.extend(changes.under(7).unwrap());
+        let names = Vec::from_iter(names.iter());
         assert_eq!(names, [person("ada", 1, user), person("bob", 1, None)]);
+    }
+
+    #[test]
+    fn a_copy_is_told_from_the_original_even_by_its_heirs() {
+        let folders = [(); 4].map(|()| tempfile::tempdir().unwrap());
+        let [original, copy, heir, copys_heir] =
+            folders.each_ref().map(|it| NameChanges::of(it.path()));
+        original.mark_if_unmarked().unwrap();
+        for name in [MARK, "name-changes.jsonl"] {
+            fs::copy(original.folder.join(name), copy.folder.join(name)).unwrap();
+        }
+        original.add(7, [person("ada", 1, None)]).unwrap();
+        copy.mark_if_unmarked().unwrap();
+        heir.inherit(&original).unwrap();
+        copys_heir.inherit(&copy).unwrap();
+        assert_eq!(
+            [&original, &copy, &heir, &copys_heir].map(|it| it.is_copy()),
+            [false, true, false, true]
+        );
+        fs::remove_file(&original.path).unwrap();
+        assert!(original.is_copy());
     }
 
     #[test]
@@ -109,7 +175,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let changes = NameChanges::of(folder.path());
         fs::write(&changes.path, "{\"auth").unwrap();
-        changes.add(7, person("ada", 1, None)).unwrap();
+        changes.add(7, [person("ada", 1, None)]).unwrap();
         assert!(matches!(changes.read(), Err(Error::DamagedNameChange(_, 1))));
     }
 }

@@ -27,6 +27,8 @@ pub(crate) struct Records {
     /// The file that will come after the last of `files`.
     draft: Draft,
     last_read: Option<(u32, File)>,
+    /// The files that count as damaged only because they could not be opened.
+    pub unopened: Vec<String>,
 }
 
 struct DataFile {
@@ -74,17 +76,13 @@ impl Records {
         };
         let names = names.into_iter().filter(|it| data_file::is_name(it));
         let mut all = stream::iter(names).map(read).buffered(FILES_AT_ONCE);
-        let (files, places, draft, last_read) = Default::default();
-        let mut this = Self { folder, files, places, draft, last_read };
+        let (files, places, draft, last_read, unopened) = Default::default();
+        let mut this = Self { folder, files, places, draft, last_read, unopened };
         while let Some(done) = all.next().await {
             let (contents, name) = done.expect("reading a file does not panic");
-            let Contents { records, len_bytes, is_damaged } = match contents {
-                // A restore does without it. A backup would delete it, though it may be sound.
-                Err(_) if this.folder.is_read_only => {
-                    Contents { is_damaged: true, ..Contents::default() }
-                }
-                contents => contents.map_err(Error::at(&data.join(&name)))?,
-            };
+            this.unopened.extend(contents.is_err().then(|| name.clone()));
+            let Contents { records, len_bytes, is_damaged } =
+                contents.unwrap_or(Contents { is_damaged: true, ..Contents::default() });
             for (label, offset_bytes) in records {
                 let place = Place::new(label, this.files.len(), offset_bytes);
                 this.places.entry(label.hash).or_insert(place);

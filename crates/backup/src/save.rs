@@ -97,7 +97,7 @@ async fn update(
     names.extend(manifest.files.drain(..));
     let checking = |size_bytes| progress("checking", size_bytes);
     let mut records = Records::open(folder.clone(), names, !is_quick, &checking).await?;
-    let mut copied_bytes = 0;
+    let (mut copied_bytes, mut is_complete) = (0, false);
     // What is missing after one pass may have been unpinned or moved meanwhile, or have another copy.
     for seeks_other_copies in [false, true] {
         let mut roots;
@@ -107,13 +107,16 @@ async fn update(
         let links = links_to(client, roots, seeks_other_copies).await?;
         let copying = |size_bytes| progress("copying", size_bytes);
         copied_bytes += fetch(client.store(), &mut records, links, &copying).await?;
-        if mark_needed(&mut manifest, &mut records) {
+        is_complete = mark_needed(&mut manifest, &mut records);
+        if is_complete {
             break;
         }
     }
     records.flush()?;
     *has_fetched = true;
-    let (files, stored_bytes) = records.compact(compacts)?;
+    let (mut files, stored_bytes) = records.compact(compacts)?;
+    // One of these may be sound, and have what the cluster has lost.
+    files.extend(records.unopened.iter().filter(|_| !is_complete).cloned());
     (manifest.taken_unix_ms, manifest.authority, manifest.origin) =
         (taken_unix_ms, authority, origin);
     manifest.files = files.iter().cloned().collect();

@@ -70,6 +70,19 @@ async fn a_change_to_any_byte_of_a_data_file_is_found() {
 }
 
 #[tokio::test]
+async fn a_file_that_cannot_be_opened_costs_only_its_own_records() {
+    let (_dir, folder) = new_folder();
+    let mut records = open(&folder).await;
+    let chunks = [0, 1].map(|seed| add_noise(&mut records, seed, 100_000));
+    let path = folder.data().join(Records::list(&folder).unwrap().first().unwrap());
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let mut records = open(&folder).await;
+    assert_eq!(chunks.into_iter().filter(|&it| records.is_whole(it)).count(), 1);
+    assert_eq!((records.damaged_files().len(), records.unopened.len()), (1, 1));
+}
+
+#[tokio::test]
 async fn a_deep_tree_that_repeats_itself_is_walked_once_and_children_first() {
     let (_dir, folder) = new_folder();
     let mut records = open(&folder).await;

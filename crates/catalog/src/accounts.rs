@@ -222,6 +222,9 @@ pub(crate) struct StorageAccounts {
     /// The users whose quotas an operator has put back to the default, which no restore may undo.
     #[serde(default)]
     lifted: BTreeSet<Arc<str>>,
+    /// Those whom the registry has enrolled as operators. They have no default quota.
+    #[serde(default)]
+    operators: BTreeSet<Arc<str>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -556,6 +559,14 @@ impl StorageAccounts {
         Reply::Done
     }
 
+    pub(crate) fn set_operator(&mut self, user: &str, is_operator: bool) {
+        _ = if is_operator {
+            self.operators.insert(user.into())
+        } else {
+            self.operators.remove(user)
+        };
+    }
+
     pub(crate) fn was_quota_set(&self, user: &str) -> bool {
         self.lifted.contains(user)
             || self.by_user.get(user).is_some_and(|it| it.quota_bytes.is_some())
@@ -614,7 +625,7 @@ impl StorageAccounts {
     /// free space is at least what any one of them stores. But a job that has been accepted must
     /// not fail for what others store afterwards, as long as the disks can take both.
     fn default_quota_bytes(&self, user: &str, left_bytes: u64, accepted_quota_bytes: u64) -> u64 {
-        if user == FIRST_OPERATOR || self.disk_bytes == 0 {
+        if user == FIRST_OPERATOR || self.operators.contains(user) || self.disk_bytes == 0 {
             return UNLIMITED_BYTES;
         }
         let most_bytes = left_bytes.saturating_sub(self.capacity_bytes() / RESERVE_DIVISOR);

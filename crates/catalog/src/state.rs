@@ -124,6 +124,11 @@ impl Catalog {
         self.accounts.set_disks(budgets_bytes);
     }
 
+    /// Says whether `user` is an operator now.
+    pub fn set_operator(&mut self, user: &str, is_operator: bool) {
+        self.accounts.set_operator(user, is_operator);
+    }
+
     /// The users who have a pin on an object. Operators are not among them.
     pub fn users_pinning(&self, handle: &Handle) -> impl Iterator<Item = &str> {
         self.pins.get(handle).into_iter().flatten().filter_map(|(user, _)| user.as_deref())

@@ -11,8 +11,11 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use kiln_net::{Credential, NetError, Network, Patience, Runtimes, Tls};
 use kiln_objects::StoreClient;
 use kiln_protocol::{
-    Cancel, CancelReply, Delete, DeleteReply, GetNodeStats, Join, JoinReply, Leaders, NodeStats,
-    SubmitError,
+    Cancel, CancelReply, Delete, DeleteReply, GetNodeStats, JobGone, Join, JoinReply, Leaders,
+    NodeStats, SubmitError,
+    backup::FreeKey,
+    job_pins::{PinChange, PinJob},
+    watch::JobLookupError,
 };
 use kiln_types::{JobId, JobKey, MAX_PAYLOAD_BYTES, Refusal, ShardId, TaskId};
 use serde::de::DeserializeOwned;
@@ -157,6 +160,30 @@ impl Client {
     /// Like [`submit`](Self::submit), with an id from [`new_id`](Self::new_id). If the job's key
     /// already names a job, that job's id is returned instead.
     pub async fn submit_as(&self, job: &JobRequest, id: JobId) -> Result<JobId, Error> {
+        match self.submit_to_shard_of(job, id).await {
+            Err(Error::Submit(SubmitError::KeyHasMoved(moved))) => {
+                Box::pin(self.follow_key(job, id, moved)).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Submits again, now that the key has turned out to name `moved`.
+    async fn follow_key(&self, job: &JobRequest, id: JobId, moved: JobId) -> Result<JobId, Error> {
+        // No pin has the number 0, so this only looks the job up.
+        match self.leaders.call(&PinJob { job: moved, change: PinChange::End(0) }).await? {
+            Err(
+                JobLookupError::Unknown | JobLookupError::Gone(JobGone::Deleted | JobGone::Expired),
+            ) => {
+                let user = job.user.as_deref().unwrap_or(self.user()).into();
+                self.leaders.call(&FreeKey { user, key: job.key.clone(), job: moved }).await?;
+                self.submit_to_shard_of(job, id).await
+            }
+            _ => self.submit_to_shard_of(job, moved).await,
+        }
+    }
+
+    async fn submit_to_shard_of(&self, job: &JobRequest, id: JobId) -> Result<JobId, Error> {
         job.options.check().map_err(SubmitError::from)?;
         // The shard checks this too, but very large arguments would not fit in a frame to get
         // there.

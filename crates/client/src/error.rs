@@ -142,7 +142,7 @@ impl Error {
             Self::Net(_) => "unreachable",
             Self::NoQuorum(_) => "no_quorum",
             Self::Submit(SubmitError::Refused(refusal)) => refusal.code(),
-            Self::Submit(SubmitError::KeyInUse) => "key_in_use",
+            Self::Submit(SubmitError::KeyInUse | SubmitError::KeyHasMoved(_)) => "key_in_use",
             Self::Submit(SubmitError::Overloaded) => "overloaded",
             Self::Store(StoreError::Lost { .. }) => "object_lost",
             Self::Store(StoreError::Full) => "store_full",

@@ -113,19 +113,23 @@ impl Client {
     /// It succeeds once no shard will serve them and, for a person, no node. If it fails, some may
     /// have recorded it, and it is safe to repeat. It returns the name's first generation that is valid.
     pub async fn revoke(&self, subject: Principal) -> Result<u32, Error> {
-        let revoke = Revoke { subject, only_if_known: false };
-        Ok(self.revoke_in_every_shard(revoke).await?.unwrap_or_default())
+        Ok(self.revoke_in_every_shard(subject, false).await?.unwrap_or_default())
     }
 
     /// The same, but it changes nothing and returns `None` if the cluster has never heard of them.
     pub async fn revoke_if_known(&self, subject: Principal) -> Result<Option<u32>, Error> {
-        self.revoke_in_every_shard(Revoke { subject, only_if_known: true }).await
+        self.revoke_in_every_shard(subject, true).await
     }
 
     /// A shard goes on serving while shard 0 is away, so it must know by itself whom not to serve.
     /// One that has no leader to record that is made up for by its nodes.
-    async fn revoke_in_every_shard(&self, revoke: Revoke) -> Result<Option<u32>, Error> {
-        let leaders = self.leaders();
+    async fn revoke_in_every_shard(
+        &self,
+        subject: Principal,
+        only_if_known: bool,
+    ) -> Result<Option<u32>, Error> {
+        let (leaders, fresh_generation) = (self.leaders(), kiln_net::fresh_generation());
+        let revoke = Revoke { subject, only_if_known, fresh_generation };
         let Some(generation) = leaders.call(&revoke).await?? else { return Ok(None) };
         let copy = async |shard| {
             leaders

@@ -83,6 +83,10 @@ pub enum LedgerCommand {
     Report(Report),
     /// Adds and pins finished jobs from a backup.
     Restore(Box<Restoration>),
+    /// Notes that these keys name restored jobs of other shards.
+    MoveKeys(Vec<(JobKey, JobId)>),
+    /// Forgets such a key, if it still names this job, which has gone.
+    FreeKey(JobKey, JobId),
     /// Mends a segment that an earlier release wrote.
     Relist(Box<Relisting>),
 }

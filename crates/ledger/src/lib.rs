@@ -123,6 +123,8 @@ impl Ledger {
             LedgerCommand::Sweep(job) => self.sweep(job),
             LedgerCommand::Archive(archival) => self.archive_jobs(*archival),
             LedgerCommand::Restore(restoration) => self.restore(*restoration),
+            LedgerCommand::MoveKeys(keys) => self.move_keys(keys),
+            LedgerCommand::FreeKey(key, job) => self.free_key(key, job),
             LedgerCommand::Relist(relisting) => self.relist(*relisting),
             LedgerCommand::NoteRepeat { job, key, user } => self.note_repeat(job, key, user),
             LedgerCommand::Delete { job, user } => self.delete(job, user),

@@ -52,8 +52,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use stream::{Arrivals, Receiver, Sender};
 pub use tls::{
     Authority, Certified, Credential, CredentialError, Identity, Invitation, InvitationShare,
-    Listener, PoolApplication, Principal, Revocations, Revoked, Runtimes, Server, Tls, pool_of,
-    pool_prefix,
+    Listener, PoolApplication, Principal, Revocations, Revoked, Runtimes, Server, Tls,
+    fresh_generation, pool_of, pool_prefix,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 pub use turns::{Turn, Turns};

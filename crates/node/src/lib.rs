@@ -21,6 +21,6 @@ mod threads;
 
 pub use config::{ConfigError, LogConfig, LogFormat, NodeConfig, parse_size};
 pub use process::{
-    NATIVE_HELPER_COMMAND, check, has_run_elsewhere, may_have_moved, record_move, run,
-    start_native_runner, write_private,
+    NATIVE_HELPER_COMMAND, check, has_run_elsewhere, may_have_moved, record_move,
+    revocations_beside, run, start_native_runner, write_private,
 };

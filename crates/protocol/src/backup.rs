@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kiln_catalog::Pin;
 use kiln_net::{Access, Call, Lane, Principal, Revoked, Role};
-use kiln_types::{Handle, JobId, Object, ShardId};
+use kiln_types::{Handle, JobId, JobKey, Object, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{trust::REGISTRY_SHARD, watch::JobLookupError};
@@ -95,8 +95,8 @@ pub struct JobPage {
     pub next: Option<u32>,
 }
 
-/// Tells a node that has no shards yet whom to turn away, so that the shards never serve them. The
-/// answer is false if the node has had the list from a shard.
+/// Tells a node whom to turn away, so that shards which have lost that never serve them. The answer is
+/// the node's whole list.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AdoptRevoked(pub Revoked);
 
@@ -104,18 +104,12 @@ impl Call for AdoptRevoked {
     const METHOD: &'static str = "restore.revoked";
     const LANE: Lane = Lane::Control;
     const ACCESS: Access = Access::OperatorOnly;
-    type Reply = bool;
+    type Reply = Revoked;
 }
 
 /// Records a name as a backup has it, unless shard 0 knows something later of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RestoreName {
-    /// What the backup has.
-    pub enrolment: Enrolment,
-    /// A generation that no credential from before the restore has reached, even one that was made
-    /// after the backup. Every later revocation, of any name, goes at least this far.
-    pub fresh_generation: u32,
-}
+pub struct RestoreName(pub Enrolment);
 shard_call!(RestoreName, "restore.name", OperatorOnly, (), |_, _| REGISTRY_SHARD);
 
 /// Pins an object in a user's name, whatever their quota. The caller has had the object verified, and
@@ -148,6 +142,30 @@ pub struct RestoreJobs {
 }
 shard_call!(RestoreJobs, "restore.jobs", OperatorOnly, Vec<(JobId, JobRefusal)>, |this, _| this
     .shard);
+
+/// Tells a shard of its keys whose jobs have been restored into other shards. A job's shard follows from its
+/// id, and is its key's only in a cluster with the same number of shards as its own had.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreKeys {
+    /// The shard of all the keys.
+    pub shard: ShardId,
+    /// Each key, and its job.
+    pub keys: Vec<(JobKey, JobId)>,
+}
+shard_call!(RestoreKeys, "restore.keys", OperatorOnly, (), |this, _| this.shard);
+
+/// Lets such a key start a new job. It does nothing unless the caller may act for the user.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FreeKey {
+    /// Whose key it is.
+    pub user: String,
+    /// The key.
+    pub key: String,
+    /// The job that it named, which has gone.
+    pub job: JobId,
+}
+shard_call!(FreeKey, "job.free_key", Anyone, (), |this, n| JobKey::new(&this.user, &this.key)
+    .shard(n));
 
 /// The part of [`RestoreJobs`] that may be too large for a message.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

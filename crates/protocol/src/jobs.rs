@@ -90,6 +90,10 @@ pub enum SubmitError {
          --public; use another key"
     )]
     KeyInUse,
+    /// The key names a restored job in another shard. Submit again with that job's id or, if it has
+    /// gone, after [`FreeKey`](crate::backup::FreeKey).
+    #[error("this key names the job {0}, which a restore has put in another shard")]
+    KeyHasMoved(JobId),
     /// The caller may not act for that user.
     #[error("only an operator may submit for another user, or under their id; leave the user out")]
     Forbidden,

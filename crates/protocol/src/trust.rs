@@ -29,6 +29,8 @@ pub struct Revoke {
     pub subject: Principal,
     /// Whether to change nothing if the cluster has never heard of the subject.
     pub only_if_known: bool,
+    /// From [`kiln_net::fresh_generation`]. The revocation goes at least this far.
+    pub fresh_generation: u32,
 }
 shard_call!(Revoke, "trust.revoke", OperatorOnly, Result<Option<u32>, TrustError>, |_, _| {
     REGISTRY_SHARD

@@ -28,9 +28,6 @@ pub(crate) struct Registry {
     /// The latest token of each pool, by the pool's prefix.
     #[serde(default)]
     pool_tokens: BTreeMap<String, PoolToken>,
-    /// See [`RestoreName`](kiln_protocol::backup::RestoreName). It is 0 until a backup is restored.
-    #[serde(default)]
-    fresh_generation: u32,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,7 +70,8 @@ impl InvitationRecord {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum RegistryCommand {
     Enrol(Principal, Role),
-    Revoke(Principal),
+    /// With a [fresh generation](kiln_net::fresh_generation).
+    Revoke(Principal, u32),
     CopyRevocation(Principal, u32),
     Invite(Invite),
     Redeem(String, Redeem),
@@ -86,16 +84,28 @@ pub(crate) enum RegistryCommand {
     /// These processes have replicas, and have just been running at the same time.
     Witness(Vec<NodeRef>),
     /// A name only ever goes from a generation to its enrolment, and then to the next generation. This
-    /// takes it on to where a backup has it, and never back. It also raises `fresh_generation`.
-    Restore(Enrolment, u32),
+    /// takes it on to where a backup has it, and never back.
+    Restore(Enrolment),
 }
 
 impl RegistryCommand {
+    /// The person whose role it may change.
+    pub(crate) fn person(&self) -> Option<String> {
+        match self {
+            Self::Enrol(Principal::Person(name), _)
+            | Self::Revoke(Principal::Person(name), _)
+            | Self::Restore(Enrolment { subject: Principal::Person(name), .. }) => {
+                Some(name.clone())
+            }
+            _ => None,
+        }
+    }
+
     /// Whose credentials it ends.
     pub(crate) fn revokes(&self) -> Option<Principal> {
         match self {
-            Self::Revoke(subject) | Self::CopyRevocation(subject, _) => Some(subject.clone()),
-            Self::Restore(Enrolment { subject, generation: 1.., .. }, _) => Some(subject.clone()),
+            Self::Revoke(subject, _) | Self::CopyRevocation(subject, _) => Some(subject.clone()),
+            Self::Restore(Enrolment { subject, generation: 1.., .. }) => Some(subject.clone()),
             _ => None,
         }
     }
@@ -105,7 +115,7 @@ impl Default for Registry {
     fn default() -> Self {
         let enrolled = BTreeMap::from([(first_operator(), Role::Operator)]);
         let (revoked, invitations, pool_tokens) = Default::default();
-        Self { enrolled, revoked, invitations, pool_tokens, fresh_generation: 0 }
+        Self { enrolled, revoked, invitations, pool_tokens }
     }
 }
 
@@ -119,19 +129,16 @@ impl Registry {
             RegistryCommand::Enrol(subject, role) => {
                 _ = self.enrolled.entry(subject).or_insert(role)
             }
-            RegistryCommand::Revoke(subject)
-                if self.is_revoked(&subject)
-                    && self.generation(&subject) >= self.fresh_generation => {}
-            RegistryCommand::Revoke(subject) => {
+            // Even a name that is revoked here may have had a credential since, in commits that are lost.
+            RegistryCommand::Revoke(subject, fresh_generation) => {
                 let next = self.generation(&subject).saturating_add(1);
-                self.revoke_before(next.max(self.fresh_generation), subject)
+                self.revoke_before(next.max(fresh_generation), subject)
             }
-            RegistryCommand::Restore(Enrolment { subject, generation, role }, fresh_generation) => {
-                self.fresh_generation = self.fresh_generation.max(fresh_generation);
-                if generation > self.generation(&subject) {
+            RegistryCommand::Restore(Enrolment { subject, generation, role }) => {
+                if generation > self.own_generation(&subject) {
                     self.revoke_before(generation, subject.clone());
                 }
-                if let Some(role) = role.filter(|_| generation == self.generation(&subject)) {
+                if let Some(role) = role.filter(|_| generation == self.own_generation(&subject)) {
                     self.enrolled.entry(subject).or_insert(role);
                 }
             }
@@ -188,6 +195,7 @@ impl Registry {
                 self.invitations.remove(name);
                 self.pool_tokens.remove(name);
             }
+            everyone if *everyone == Principal::everyone() => self.pool_tokens.clear(),
             Principal::Person(name) => self.pool_tokens.retain(|_, it| it.terms.sponsor != *name),
         }
         self.revoked.insert(subject, generation);
@@ -269,6 +277,16 @@ impl Registry {
 
     /// The subject's current generation. Credentials of earlier generations are revoked.
     pub(crate) fn generation(&self, subject: &Principal) -> u32 {
+        match subject {
+            Principal::Person(_) => {
+                self.own_generation(subject).max(self.own_generation(&Principal::everyone()))
+            }
+            Principal::Node(_) => self.own_generation(subject),
+        }
+    }
+
+    /// The same, but for the ending of everyone's credentials.
+    fn own_generation(&self, subject: &Principal) -> u32 {
         self.revoked.get(subject).copied().unwrap_or(0)
     }
 
@@ -280,11 +298,16 @@ impl Registry {
     /// A pool's nodes are not listed, and one that is away may return. So any name in a pool counts.
     pub(crate) fn knows(&self, subject: &Principal) -> bool {
         let pool = match subject {
+            everyone if *everyone == Principal::everyone() => return false,
             Principal::Node(name) => pool_of(name).map(pool_prefix).map(Principal::Node),
             Principal::Person(_) => None,
         };
         let listed = pool.as_ref().unwrap_or(subject);
         self.enrolled.contains_key(listed) || self.revoked.contains_key(listed)
+    }
+
+    pub(crate) fn is_operator(&self, name: &str) -> bool {
+        self.enrolled.get(&Principal::Person(name.into())) == Some(&Role::Operator)
     }
 
     pub(crate) fn revoked(&self) -> &Revoked {
@@ -293,14 +316,14 @@ impl Registry {
 
     /// The part of [`Self::revoked`] that is about `subject`.
     pub(crate) fn revocation_of(&self, subject: Principal) -> Revoked {
-        let generation = self.generation(&subject);
+        let generation = self.own_generation(&subject);
         Revoked::from([(subject, generation)])
     }
 
     pub(crate) fn enrolments(&self) -> Vec<Enrolment> {
         let describe = |subject: &Principal| Enrolment {
             subject: subject.clone(),
-            generation: self.generation(subject),
+            generation: self.own_generation(subject),
             role: self.enrolled.get(subject).copied(),
         };
         let subjects = BTreeSet::from_iter(self.revoked.keys().chain(self.enrolled.keys()));
@@ -309,6 +332,7 @@ impl Registry {
 
     pub(crate) fn people(&self) -> Vec<(String, Option<Role>)> {
         let person = |Enrolment { subject, role, .. }| match subject {
+            everyone if everyone == Principal::everyone() => None,
             Principal::Person(name) => Some((name, role)),
             Principal::Node(_) => None,
         };
@@ -329,4 +353,17 @@ fn a_token_is_spent_once_its_node_joins_though_its_claim_was_lost() {
     registry.apply(RegistryCommand::Invite(Invite { name: "d".into(), id, share }));
     registry.on_join("d");
     assert_eq!(registry.share_for("d", &Redeem { id, claim: [1; 16] }), Err(TrustError::TokenUsed));
+}
+
+#[test]
+fn a_revocation_ends_a_credential_whose_record_was_lost() {
+    let eve = Principal::Person("eve".into());
+    let mut kept = Registry::default();
+    for now_s in [100, 200] {
+        let mut lost = kept.clone();
+        lost.apply(RegistryCommand::Revoke(eve.clone(), now_s));
+        lost.apply(RegistryCommand::Enrol(eve.clone(), Role::User));
+        kept.apply(RegistryCommand::Revoke(eve.clone(), now_s + 50));
+        assert!(lost.enrolled_generation(&eve, Role::User).unwrap() < kept.generation(&eve));
+    }
 }

@@ -147,7 +147,8 @@ impl Replicated {
                 Stage::Format13(state.into())
             }
             (Stage::Format13(old), _) => {
-                let state = STATE.read_in(13, &into_bytes(old)?)?;
+                let mut state = STATE.read_in(13, &into_bytes(old)?)?;
+                state.note_roles(state.registry.people().into_iter().map(|it| it.0));
                 return Ok(Self { state, stage: Stage::Current });
             }
             (Stage::Current, _) => return Err(ReadError::Format(format)),

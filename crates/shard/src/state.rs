@@ -91,7 +91,9 @@ impl ShardState {
                 None
             }
             StateChange::Registry(command) => {
+                let person = command.person();
                 self.registry.apply(command);
+                self.note_roles(person);
                 None
             }
             StateChange::Settings(command) => {
@@ -132,6 +134,13 @@ impl ShardState {
         generation > self.generation || self.given_up.contains(&node)
     }
 
+    /// Tells the accounts which of these people are operators.
+    pub(crate) fn note_roles(&mut self, people: impl IntoIterator<Item = String>) {
+        for name in people {
+            self.catalog.set_operator(&name, self.registry.is_operator(&name));
+        }
+    }
+
     pub(crate) fn retention_of(&self, node: NodeId) -> Retention {
         self.retentions.get(&node).copied().unwrap_or_default()
     }
@@ -140,4 +149,25 @@ impl ShardState {
     pub(crate) fn retention(&self, own: Retention) -> Retention {
         self.retentions.values().copied().fold(own, Retention::longest)
     }
+}
+
+#[test]
+fn whoever_is_an_operator_has_no_quota() {
+    use kiln_catalog::{Answer, Query, UNLIMITED_BYTES};
+    use kiln_net::{Principal, Role};
+    use registry::RegistryCommand::{Enrol, Revoke};
+
+    let (mut state, boss) = (ShardState::default(), Principal::Person("boss".into()));
+    state.catalog.set_disks([1 << 30].into_iter());
+    let commands =
+        [Enrol(boss.clone(), Role::Operator), Revoke(boss.clone(), 1), Enrol(boss, Role::User)];
+    let is_unlimited_after = |command| {
+        state.apply(StateChange::Registry(command), &mut Vec::new());
+        let Answer::Accounts(all) = state.catalog.query(Query::Accounts(Some("boss".into())))
+        else {
+            unreachable!()
+        };
+        all[0].quota_bytes == UNLIMITED_BYTES
+    };
+    assert_eq!(commands.map(is_unlimited_after), [true, false, false]);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kiln_types::Handle;
+use kiln_types::{Handle, JobKey};
 
 use crate::{
     Missing,
@@ -26,6 +26,7 @@ pub(super) struct Contents<'a> {
 /// A job whose record is sound.
 pub(super) struct JobContents<'a> {
     pub saved: &'a SavedJob,
+    pub key: Option<JobKey>,
     pub section_bytes: usize,
     pub outputs: BTreeSet<Handle>,
     pub logs: BTreeSet<Handle>,
@@ -67,10 +68,10 @@ impl<'a> JobContents<'a> {
             sections.push(section);
         }
         let section_bytes = sections.iter().map(|it| it.len()).sum();
-        kiln_shard::check_record(saved.job, sections).map_err(|it| it.to_string())?;
+        let key = kiln_shard::check_record(saved.job, sections).map_err(|it| it.to_string())?;
         let lacking =
             outputs.union(&logs).filter(|it| !records.is_whole(it.hash)).copied().collect();
-        Ok(Self { saved, section_bytes, outputs, logs, lacking })
+        Ok(Self { saved, key, section_bytes, outputs, logs, lacking })
     }
 
     /// The outputs and logs that the backup has.

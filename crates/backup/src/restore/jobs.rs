@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use kiln_client::Client;
 use kiln_objects::StoreError;
-use kiln_protocol::backup::{JobRecord, JobRecords, JobRefusal, RestoreJobs};
+use kiln_protocol::backup::{JobRecord, JobRecords, JobRefusal, RestoreJobs, RestoreKeys};
 use kiln_types::{Handle, JobId, Object, ShardId};
 
 use super::{
@@ -69,12 +69,31 @@ pub(super) async fn restore(
     for (shard, jobs) in by_shard {
         refused.extend(commit(sender, shard, jobs).await?);
     }
+    restore_keys(
+        sender.client,
+        jobs.iter().copied().filter(|it| !refused.contains_key(&it.saved.job)),
+    )
+    .await?;
     let explain = |job: &&JobContents<'_>| match refused.remove(&job.saved.job) {
         // Another try may do better.
         Some(refusal @ JobRefusal::NotStored(_)) => Err(StoreError::unavailable(refusal).into()),
         refusal => Ok(refusal.map(|it| it.to_string())),
     };
     jobs.iter().map(explain).collect()
+}
+
+async fn restore_keys<'a>(
+    client: &Client,
+    jobs: impl Iterator<Item = &'a JobContents<'a>>,
+) -> Result<()> {
+    let (count, mut by_shard) = (client.leaders().shard_count(), BTreeMap::<_, Vec<_>>::new());
+    for (key, job) in jobs.filter_map(|it| Some((it.key?, it.saved.job))) {
+        if key.shard(count) != job.shard(count) {
+            by_shard.entry(key.shard(count)).or_default().push((key, job));
+        }
+    }
+    let calls = by_shard.into_iter().map(|(shard, keys)| RestoreKeys { shard, keys });
+    Ok(listing::call_all(client, calls).await.map(drop)?)
 }
 
 async fn plan<'a>(

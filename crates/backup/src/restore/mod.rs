@@ -13,12 +13,12 @@ mod settings;
 use std::{path::Path, sync::Arc};
 
 use kiln_client::{AuditAction, Client};
-use kiln_net::{Credential, Principal, Revoked, Role};
+use kiln_net::{Credential, Principal};
 use kiln_protocol::{backup::Enrolment, trust::REGISTRY_SHARD};
 
 use self::contents::Contents;
 use crate::{
-    Error, Missing, NameChanges, Result, Summary, folder::Folder, manifest::Manifest,
+    Missing, NameChanges, Names, Result, Summary, folder::Folder, manifest::Manifest,
     records::Records,
 };
 
@@ -37,36 +37,20 @@ impl Backup {
 
     /// Takes in who was added and revoked after the backup was taken, as far as `changes` knows.
     pub fn catch_up(&mut self, changes: &NameChanges) -> Result<()> {
-        self.manifest.advance_names(changes.under(self.manifest.authority)?);
+        let mut names = self.names();
+        names.extend(changes.under(self.manifest.authority)?);
+        self.manifest.names = names.iter().map(Into::into).collect();
         Ok(())
     }
 
-    /// Whether the authority of the backup's cluster signed `credential`. If so, the users' credentials
-    /// work in that credential's cluster too.
+    /// Who it says is enrolled and revoked.
+    pub fn names(&self) -> Names {
+        self.manifest.names.iter().map(Enrolment::from).collect()
+    }
+
+    /// Whether the authority of the backup's cluster signed `credential`.
     pub fn has_authority_of(&self, credential: &Credential) -> bool {
         self.manifest.authority == credential.cluster_id()
-    }
-
-    /// Every revocation that it records.
-    pub fn revoked(&self) -> Revoked {
-        let names = self.manifest.names.iter().map(Enrolment::from);
-        names.filter(|it| it.generation > 0).map(|it| (it.subject, it.generation)).collect()
-    }
-
-    /// Fails if a restore would revoke one of `credentials`, which the cluster needs.
-    pub fn ensure_spares(&self, credentials: &[Credential]) -> Result<()> {
-        let revoked = self.revoked();
-        for credential in credentials.iter().filter(|it| self.has_authority_of(it)) {
-            let holder = credential.holder();
-            if revoked.get(&Principal::from(holder)) > Some(&credential.identity().generation) {
-                let advice = match holder.role {
-                    Role::Node => "plan the new cluster again, with another name for that node",
-                    _ => "put the credential of an operator who is not revoked in its place",
-                };
-                return Err(Error::RevokedCredential(holder.name.clone(), advice));
-            }
-        }
-        Ok(())
     }
 
     /// Reads every record, and says what could be restored. `progress` is as in [`save`](crate::save()).
@@ -85,11 +69,26 @@ impl Backup {
         if !client.is_operator() {
             return Err(kiln_client::Error::NotOperator.into());
         }
-        self.ensure_spares(std::slice::from_ref(client.credential()))?;
+        let names = match self.has_authority_of(client.credential()) {
+            true => self.names(),
+            // No old credential works here, so the old nodes are of no interest, and a name that the
+            // cluster knows is left as it is.
+            false => {
+                let (mut known, names) = (Names::of(client).await?, self.names());
+                known.extend([Enrolment {
+                    subject: Principal::everyone(),
+                    generation: 0,
+                    role: None,
+                }]);
+                let is_new = |it: &Principal| matches!(it, Principal::Person(_)) && !known.has(it);
+                names.iter().filter(|it| is_new(&it.subject)).collect()
+            }
+        };
+        names.ensure_spares(client.credential().identity())?;
         let path = kiln_client::path_label(&self.folder.path);
         client.report(REGISTRY_SHARD, AuditAction::Restore, &path, "").await?;
-        settings::restore_names(client, &self.manifest, self.has_authority_of(client.credential()))
-            .await?;
+        names.give_to(client).await?;
+        Names::spread(client).await?;
         let mut missing = settings::restore_settings(client, &self.manifest).await?;
         let mut records = self.read_all(&progress).await?;
         let contents = Contents::of(&self.manifest, &mut records);

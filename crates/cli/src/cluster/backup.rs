@@ -3,19 +3,22 @@
 use std::{
     cell::RefCell,
     fmt,
+    net::SocketAddr,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context as _, Result, anyhow, ensure};
+use futures::future::join_all;
 use indicatif::{DecimalBytes, ProgressBar};
-use kiln_backup::{Backup, Missing, NameChanges, Summary};
+use kiln_backup::{Backup, Missing, NameChanges, Names, Summary};
 use kiln_client::AUTHORITY_FILE;
-use kiln_net::{Credential, Revoked};
+use kiln_net::{Principal, Role, Runtimes, Tls};
 use serde_json::{Value, json};
 
 use super::{
     bootstrap,
-    folder::{CREDENTIAL_FILE, ClusterFolder},
+    folder::ClusterFolder,
+    lost_names::{KeepCredentials, LostNames},
     up,
 };
 use crate::{
@@ -23,6 +26,8 @@ use crate::{
     errors::Fields,
     output::{byte_counter, note, printable, table, utc},
 };
+
+const NODE_IS_SILENT: &str = "a planned node has stopped answering; start it, and run this again";
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
@@ -42,6 +47,8 @@ pub struct RestoreArgs {
     /// Only reads the backup, and says what could be restored. It needs no cluster.
     #[arg(long)]
     pub(super) check: bool,
+    #[command(flatten)]
+    keep: KeepCredentials,
 }
 
 /// Some pins or jobs could not be copied, or some files are damaged.
@@ -58,6 +65,10 @@ impl std::error::Error for Incomplete {}
 
 pub async fn backup(context: &Context, BackupArgs { output, quick }: BackupArgs) -> Result<()> {
     let client = context.connect().await?;
+    if let Some(dir) = context.cluster_dir().ok().filter(|it| it.join(AUTHORITY_FILE).exists()) {
+        // The folder is copied with each backup. One that cannot be written records no change either.
+        _ = NameChanges::of(&dir).mark_if_unmarked();
+    }
     let summary = kiln_backup::save(&client, &output, quick, progress()).await.map_err(unwrap)?;
     for file in &summary.damaged_files {
         note(format!(
@@ -83,51 +94,88 @@ pub async fn check(context: &Context, args: RestoreArgs) -> Result<()> {
 
 pub async fn restore(context: &Context, dir: &Path, args: RestoreArgs) -> Result<()> {
     let mut backup = Backup::open(&args.backup)?;
-    backup.catch_up(&NameChanges::of(dir))?;
     if dir.join(AUTHORITY_FILE).exists() {
-        start_shards(context, &ClusterFolder::open(dir)?, &backup).await?;
+        start_shards(context, &ClusterFolder::open(dir)?, &backup, args.keep).await?;
     }
+    let ended_before = backup.names().generation(&Principal::everyone());
+    backup.catch_up(&NameChanges::of(dir))?;
     let client = context.connect_to(dir).await?;
+    if !backup.has_authority_of(client.credential()) {
+        // This cluster may have been emptied too, and had names of its own.
+        let own = NameChanges::of(dir).under(client.credential().cluster_id())?;
+        Names::from_iter(own).give_to(&client).await?;
+    }
     let summary = backup.restore(&client, progress()).await.map_err(unwrap)?;
-    let (mut json, keeps_credentials) =
-        (json!(summary), backup.has_authority_of(client.credential()));
-    json["credentials_work"] = keeps_credentials.into();
-    let taken = utc(summary.taken_unix_ms);
-    note(match keeps_credentials {
-        true => format!(
-            "users' credentials work as before, and so do the revocations that were made from this \
-             folder; if anyone was revoked after {taken} UTC from another folder, or since this one \
-             was copied, revoke them again, with --unlisted if `kiln cluster users` lacks them"
-        ),
+    let credentials_work = backup.has_authority_of(client.credential())
+        && backup.names().generation(&Principal::everyone()) == ended_before;
+    let mut json = json!(summary);
+    json["credentials_work"] = credentials_work.into();
+    note(match credentials_work {
+        true => "users' credentials work as before",
         false => {
-            "this cluster has another authority, so give each user a new credential under the same \
-                  name, with `kiln cluster add-user`"
-                .into()
+            "the credentials from before do not work here, so give each user a new one under the same \
+             name, with `kiln cluster add-user`"
         }
     });
+    let taken = utc(summary.taken_unix_ms);
     let done = format!("restored {} from the backup of {taken} UTC", contents(&summary));
     finish(context, json, done, &summary.missing, &summary.damaged_files)
 }
 
 /// Starts the nodes that are this machine's, and makes the shards if every node's folder is empty.
-async fn start_shards(context: &Context, folder: &ClusterFolder, backup: &Backup) -> Result<()> {
+async fn start_shards(
+    context: &Context,
+    folder: &ClusterFolder,
+    backup: &Backup,
+    keep: KeepCredentials,
+) -> Result<()> {
     let file = folder.read()?;
-    let own = file.credential(folder.path(), context.credential.as_deref())?;
-    let revoked = if backup.has_authority_of(&own) { backup.revoked() } else { Revoked::new() };
-    let of_nodes =
-        file.nodes.iter().map(|it| folder.config(&it.name).with_file_name(CREDENTIAL_FILE));
-    let of_nodes = Vec::from_iter(of_nodes.filter_map(|path| Credential::load(&path).ok()));
-    backup.ensure_spares(std::slice::from_ref(&own))?;
-    let spares_nodes = || Ok(backup.ensure_spares(&of_nodes)?);
-    let args = up::UpArgs::default();
-    let made = bootstrap::for_restore(context, folder, &own, revoked, spares_nodes);
-    match file.nodes.iter().any(|it| it.dir.is_some())
-        && file.bootstrapped
-        && !up::is_running(folder)
-    {
-        true => tokio::try_join!(made, up::bring_up(context, folder, &args)).map(drop),
-        false => made.await,
+    let mut own = file.credential(folder.path(), context.credential.as_deref())?;
+    if own.holder().role == Role::Operator {
+        // Nodes that have no shards answer nobody else.
+        own = folder.authority()?.endorse(&own)?;
     }
+    let (lost, is_same_authority) =
+        (LostNames::new(context, folder, &own, keep), backup.has_authority_of(&own));
+    let known = if is_same_authority { backup.names() } else { Names::default() };
+    lost.with(&known)?.ensure_spares(own.identity())?;
+    let network = Tls::network(&own, Runtimes::current());
+    let prepare = async |planned: &[SocketAddr], others: &[SocketAddr]| {
+        let running = join_all(planned.iter().map(|&it| bootstrap::identity_at(&own, it))).await;
+        let running = Option::<Vec<_>>::from_iter(running).context(NODE_IS_SILENT)?;
+        let ensure_spares_all = || {
+            let names = lost.with(&known)?;
+            anyhow::Ok(
+                running
+                    .iter()
+                    .chain([own.identity()])
+                    .try_for_each(|it| names.ensure_spares(it))?,
+            )
+        };
+        // A node that is revoked must not be asked who else is.
+        ensure_spares_all()?;
+        ensure!(lost.exchange(&network, planned, &known).await? == planned.len(), NODE_IS_SILENT);
+        ensure_spares_all()?;
+        // A cluster that was planned afresh has no credentials from before.
+        if file.bootstrapped || folder.awaits_restore() || is_same_authority {
+            let spared = file.nodes.iter().map(|it| Principal::Node(it.name.clone())).collect();
+            lost.end_credentials_if_unsure(&known, Some(&spared))?;
+        }
+        ensure!(lost.exchange(&network, planned, &known).await? == planned.len(), NODE_IS_SILENT);
+        lost.tell(&network, others, &known).await.map(drop)
+    };
+    let made = bootstrap::for_restore(context, folder, &network, prepare);
+    if file.nodes.iter().all(|it| it.dir.is_none()) || !file.bootstrapped || up::is_running(folder)
+    {
+        return made.await;
+    }
+    // The credential with which the nodes were first awaited may have been replaced meanwhile.
+    let args = up::UpArgs::default();
+    tokio::select! {
+        made = made => made?,
+        Err(error) = up::bring_up(context, folder, &args) => return Err(error),
+    }
+    up::bring_up(context, folder, &args).await.map(drop)
 }
 
 /// So that the cluster's errors get their usual codes and advice.
@@ -174,7 +222,7 @@ fn finish(
         note(printable(&table(["MISSING", "USER", "NAME", "WHY"], missing.iter().map(row))));
     }
     let reason = format!(
-        "{} pins or jobs are missing, and {} files are damaged",
+        "{} pins, jobs or settings are incomplete, and {} files are damaged",
         missing.len(),
         damaged.len()
     );

@@ -13,8 +13,8 @@ use kiln_client::{
     AUTHORITY_FILE, Client, ClusterFile, NodeEntry, Settings, addresses_of, resolve,
 };
 use kiln_consensus::OperatorError;
-use kiln_net::{Credential, Network, Principal, Revoked, Runtimes, Tls};
-use kiln_protocol::{backup::AdoptRevoked, session::PROBE_TIMEOUT};
+use kiln_net::{Credential, Identity, NetError, Network, Principal, Runtimes, Tls};
+use kiln_protocol::session::PROBE_TIMEOUT;
 use kiln_types::ShardId;
 use tokio::{
     net::TcpStream,
@@ -74,16 +74,27 @@ pub async fn until_ready(
     *awaited = "the shards to elect leaders".into();
     let client = Client::connect(Settings::read(folder.path(), credential)?).await?;
     // A folder that was restored may list a node that has been removed since, and can never join.
-    let is_revoked = |name: &String| {
+    let is_revoked = async |name: &String| {
         let (list, node) = (client.credential().revocations(), Principal::Node(name.clone()));
+        let is_ended = |generation: u32| list.has(&node, generation.saturating_add(1));
         let own = || Credential::load(&folder.config(name).with_file_name(CREDENTIAL_FILE));
-        list.has(&node, 1)
-            && own()
-                .ok()
-                .is_none_or(|it| list.has(&node, it.identity().generation.saturating_add(1)))
+        if !is_ended(0) || own().is_ok_and(|it| !is_ended(it.identity().generation)) {
+            return false;
+        }
+        // It may have been invited again since it was planned.
+        let address =
+            file.nodes.iter().find(|it| it.name == *name).and_then(|it| resolve(&it.address).ok());
+        let Some(address) = address else { return true };
+        identity_at(client.credential(), address)
+            .await
+            .is_none_or(|it| it.holder.name != *name || is_ended(it.generation))
     };
     loop {
-        let (revoked, names): (Vec<_>, Vec<_>) = names.iter().cloned().partition(is_revoked);
+        let (mut revoked, mut wanted) = (Vec::new(), Vec::new());
+        for name in names {
+            if is_revoked(name).await { &mut revoked } else { &mut wanted }.push(name.clone());
+        }
+        let names = wanted;
         let Some(reason) = unready_reason(&client, &names).await else {
             for name in revoked {
                 note(format!(
@@ -100,22 +111,20 @@ pub async fn until_ready(
 /// Bootstraps the shards anew if no planned node knows of any, and then waits until the nodes are ready.
 /// It does nothing to a cluster that has shards.
 ///
-/// The old credentials may work in the new shards. So the nodes are first told who is `revoked`, unless
-/// `may_proceed` objects.
+/// The old credentials may work in the new shards. So the planned nodes and the others are first given to
+/// `prepare`, which tells them who is revoked.
 pub async fn for_restore(
     context: &Context,
     folder: &ClusterFolder,
-    credential: &Credential,
-    revoked: Revoked,
-    may_proceed: impl Fn() -> Result<()>,
+    network: &Network,
+    prepare: impl AsyncFnOnce(&[SocketAddr], &[SocketAddr]) -> Result<()>,
 ) -> Result<()> {
-    let (mut file, network) = (folder.read()?, Tls::network(credential, Runtimes::current()));
-    let (mut awaited, adopt) = ("the nodes to answer".to_owned(), AdoptRevoked(revoked));
+    let (mut file, mut awaited) = (folder.read()?, "the nodes to answer".to_owned());
     let work = async {
         let (planned, others) = loop {
             let members = Members::find(&file).await;
             match kiln_consensus::is_bootstrapped(
-                &network,
+                network,
                 ShardId(0),
                 &members.planned,
                 &members.others,
@@ -124,11 +133,15 @@ pub async fn for_restore(
             {
                 Ok(true) if file.bootstrapped && !folder.awaits_restore() => return Ok(()),
                 Ok(_) => break (members.planned, members.others),
+                Err(OperatorError::TurnedAway {
+                    reason: reason @ NetError::Revoked(_), ..
+                }) => {
+                    return Err(kiln_client::Error::from(reason).into());
+                }
                 Err(error) => awaited = format!("the nodes to answer ({error})"),
             }
             sleep(POLL_INTERVAL).await;
         };
-        may_proceed()?;
         if let Some(gone) =
             file.shards.iter().flatten().find(|&name| file.nodes.iter().all(|it| it.name != *name))
         {
@@ -136,12 +149,11 @@ pub async fn for_restore(
                 "the shards were planned on `{gone}`, which has been removed; use `kiln cluster plan --replacing`"
             );
         }
-        try_join_all(planned.iter().map(|&it| network.call(it, &adopt))).await?;
-        join_all(others.iter().map(|&it| timeout(PROBE_TIMEOUT, network.call(it, &adopt)))).await;
+        prepare(&planned, &others).await?;
         note("the nodes have no shards, so they are being bootstrapped");
         // If this is interrupted, the next restore must finish it, and nothing else may.
         folder.await_restore()?;
-        bootstrap_shards(&network, &file, &mut awaited).await?;
+        bootstrap_shards(network, &file, &mut awaited).await?;
         if !std::mem::replace(&mut file.bootstrapped, true) {
             folder.write(&file)?;
         }
@@ -154,6 +166,12 @@ pub async fn for_restore(
         anyhow!("gave up waiting for {awaited}; check that the nodes run and can reach each other")
     })??;
     folder.end_wait_for_restore()
+}
+
+/// The credential that the node at `address` runs with, whether or not it is revoked.
+pub async fn identity_at(own: &Credential, address: SocketAddr) -> Option<Identity> {
+    let tls = Tls::new(own, Runtimes::current());
+    Some(timeout(PROBE_TIMEOUT, tls.certified_at(address)).await.ok()?.ok()?.identity)
 }
 
 /// Where the nodes are that the shards were planned on.

@@ -7,7 +7,9 @@
 //! config/NAME/node.toml        with credential.pem, all that a node needs to start
 //! first-node.toml              what new nodes start from, once the first node has been removed
 //! removed/NAME.1/              the configuration and the revoked credential of a removed node
-//! name-changes.jsonl           who was added or revoked from here, which a restore takes in
+//! name-changes.jsonl           who was added or revoked from here, in case shard 0 loses that
+//! name-changes.mark            tells that file from a copy of it
+//! awaits-names                 a forced recovery has yet to give those changes to shard 0
 //! awaits-restore               only `kiln cluster restore` may bootstrap the shards
 //! unfinished-files             lists what an interrupted command may have written
 //! nodes/NAME/  logs/NAME.log   a local node's state and its log
@@ -30,6 +32,7 @@ pub const OPERATOR_FILE: &str = "operator.pem";
 pub const CREDENTIAL_FILE: &str = "credential.pem";
 const FIRST_NODE_FILE: &str = "first-node.toml";
 const AWAITS_RESTORE_FILE: &str = "awaits-restore";
+const AWAITS_NAMES_FILE: &str = "awaits-names";
 const UNFINISHED_FILE: &str = "unfinished-files";
 
 /// Whether anything is at `path`, even a symlink that leads nowhere.
@@ -134,6 +137,15 @@ impl ClusterFolder {
         }
     }
 
+    pub fn awaits_names(&self) -> bool {
+        self.path.join(AWAITS_NAMES_FILE).exists()
+    }
+
+    pub fn set_awaits_names(&self, awaits: bool) -> Result<()> {
+        let path = self.path.join(AWAITS_NAMES_FILE);
+        if awaits { write_private(&path, "") } else { Ok(fs::remove_file(path)?) }
+    }
+
     /// The authority and the operator's credential for a new cluster, which are those of the one that it
     /// `replaces`, if any. It refuses a folder that has an authority, which nothing could replace.
     pub fn new_keys(&self, replaces: Option<&Self>) -> Result<(Authority, Credential)> {
@@ -184,6 +196,10 @@ impl ClusterFolder {
         let mut places = (1..u32::MAX).map(|it| self.path.join(format!("removed/{name}.{it}")));
         let place = places.find(|it| !is_taken(it)).context("no name is free")?;
         fs::create_dir_all(&place)?;
+        let [credential, _] = self.node_files(name);
+        if let Ok(own) = Credential::load(&credential) {
+            _ = fs::remove_file(kiln_node::revocations_beside(&credential, own.cluster_id()));
+        }
         for path in self.node_files(name).iter().filter(|it| is_taken(it)) {
             fs::rename(path, place.join(path.file_name().unwrap_or_default()))?;
         }

@@ -10,12 +10,15 @@ use futures::future::join_all;
 use kiln_client::resolve;
 use kiln_consensus::{OperatorError, RecoveryPlan, ReplicaPlace, ReplicaRole, plan_recovery};
 use kiln_net::Network;
-use kiln_protocol::{Identify, session::PROBE_TIMEOUT};
+use kiln_protocol::{Identify, session::PROBE_TIMEOUT, trust::REGISTRY_SHARD};
 use kiln_types::{NodeId, ShardId};
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::folder::ClusterFolder;
+use super::{
+    folder::ClusterFolder,
+    lost_names::{KeepCredentials, LostNames},
+};
 use crate::{
     Context,
     operate::{audit::report_force_recovery, replicas::ReplicaSurvey},
@@ -39,6 +42,8 @@ pub struct ForceRecoverArgs {
     /// Goes on although jobs and results that only these nodes had will be lost. A refusal names them.
     #[arg(long, value_name = "NODES", value_delimiter = ',')]
     accept_loss: Vec<String>,
+    #[command(flatten)]
+    keep: KeepCredentials,
 }
 
 /// What is known of the nodes' names, which replicas do not keep.
@@ -76,9 +81,16 @@ pub async fn run(context: &Context, folder: &ClusterFolder, args: ForceRecoverAr
     let names = NodeNames(known.map(|name| (NodeId::from_name(name), name.clone())).collect());
 
     let addresses = Vec::from_iter(found.into_keys());
+    let lost_names = LostNames::new(context, folder, client.credential(), args.keep);
+    let before_loss = async |shard| match shard {
+        REGISTRY_SHARD => lost_names.before_forcing(network, &addresses).await,
+        _ => Ok(()),
+    };
     let recover = async |shard| match plan_recovery(network, shard, &addresses, &vouched).await {
         Err(OperatorError::HasLeader | OperatorError::NoReplica) => Ok(None),
-        plan => carry_out(network, plan?, &args, &names).await.map(|plan| Some((shard, plan))),
+        plan => carry_out(network, plan?, &args, &names, before_loss(shard))
+            .await
+            .map(|plan| Some((shard, plan))),
     };
     let shards = survey.shards().filter(|it| args.shard.is_none_or(|wanted| wanted == it.0));
     let shards = Vec::from_iter(shards);
@@ -103,8 +115,12 @@ pub async fn run(context: &Context, folder: &ClusterFolder, args: ForceRecoverAr
     });
     join_all(reports).await;
     ensure!(refusals.is_empty(), refusals.join("; "));
+    let was_unfinished = folder.awaits_names();
+    let advice =
+        "shard 0 has yet to learn who was revoked lately; once it has a leader, run this again";
+    lost_names.after_forcing(&addresses).await.context(advice)?;
     ensure!(
-        !recovered.is_empty(),
+        was_unfinished || !recovered.is_empty(),
         "no replica on {} was recovered; `kiln status` shows which wait",
         args.nodes.join(", ")
     );
@@ -122,6 +138,7 @@ async fn carry_out(
     plan: RecoveryPlan,
     args: &ForceRecoverArgs,
     names: &NodeNames,
+    before_loss: impl Future<Output = Result<()>>,
 ) -> Result<RecoveryPlan> {
     let is_accepted = |place: &ReplicaPlace| {
         let means =
@@ -135,6 +152,9 @@ async fn carry_out(
         names.list(&plan.at_risk, ", "),
         names.list(&plan.at_risk, ","),
     );
+    if !plan.at_risk.is_empty() {
+        before_loss.await?;
+    }
     match plan.carry_out(network).await {
         Err(OperatorError::Starting(_)) => bail!("{} {IN_DOUBT}", args.nodes.join(", ")),
         outcome => Ok(outcome.map(|()| plan)?),

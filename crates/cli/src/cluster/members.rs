@@ -4,9 +4,9 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context as _, Result, ensure};
 use kiln_client::{Client, ClusterFile, NodeStatus, Settings, resolve};
-use kiln_net::{Identity, Principal, Role};
+use kiln_net::{Identity, Role};
 use kiln_node::{NodeConfig, write_private};
-use kiln_protocol::{GetConfig, backup::Enrolment};
+use kiln_protocol::GetConfig;
 use kiln_types::FIRST_OPERATOR;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -126,7 +126,8 @@ pub async fn add_node(context: &Context, folder: &ClusterFolder, args: NewNodeAr
     );
     let authority = folder.authority()?;
     let identity = if file.bootstrapped {
-        context.connect_to(folder.path()).await?.enrol(name, Role::Node).await?
+        names::enrol(&context.connect_to(folder.path()).await?, folder.path(), name, Role::Node)
+            .await?
     } else {
         Identity::new(name, Role::Node)?
     };
@@ -175,16 +176,7 @@ async fn enrol_person(
     role: Role,
 ) -> Result<Identity> {
     let file = folder.read()?;
-    let enrol = async |client: Client| {
-        let identity = client.enrol(name, role).await?;
-        let (subject, generation) = (Principal::from(&identity.holder), identity.generation);
-        names::remember(
-            &client,
-            folder.path(),
-            Enrolment { subject, generation, role: Some(role) },
-        );
-        Ok::<_, kiln_client::Error>(identity)
-    };
+    let enrol = async |client: Client| names::enrol(&client, folder.path(), name, role).await;
     match async { enrol(context.connect_to(folder.path()).await?).await }.await {
         Err(error) if context.credential.is_none() && error.code() == "revoked" => {}
         Err(_)

@@ -8,6 +8,7 @@ mod disk_budget;
 mod folder;
 mod force_recover;
 mod layout;
+mod lost_names;
 mod members;
 pub mod names;
 mod plan;

@@ -3,7 +3,6 @@
 use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use kiln_backup::NameChanges;
 use kiln_client::{ClusterFile, NodeEntry};
 use kiln_net::{Identity, Role};
 use kiln_node::NodeConfig;
@@ -12,7 +11,7 @@ use kiln_types::{DomainKind, Site};
 use super::{
     config::{ConfigOverride, RemoteNode, apply, template},
     folder::{ClusterFolder, OPERATOR_FILE},
-    layout,
+    layout, lost_names,
 };
 use crate::{Context, output::note, units};
 
@@ -35,7 +34,7 @@ pub struct PlanArgs {
     #[arg(long, default_value = "4GiB", value_parser = units::bytes, value_name = "SIZE")]
     memory: u64,
     /// The folder of a cluster that is lost. The new one takes its authority, so that users' credentials
-    /// go on working, and is started by `kiln cluster restore`.
+    /// can go on working, and is started by `kiln cluster restore`.
     #[arg(long, value_name = "DIR")]
     replacing: Option<PathBuf>,
     #[command(flatten)]
@@ -173,9 +172,10 @@ pub fn write(
     warn_if_small(&sites);
 
     let (authority, operator) = folder.new_keys(replaces)?;
+    let generation = replaces.map_or(0, |_| kiln_net::fresh_generation());
     let write_node = |node: &NodeConfig| {
         let contacts = if node.contacts.is_empty() { &contacts } else { &node.contacts }.clone();
-        let identity = Identity::new(&node.name, Role::Node)?;
+        let identity = Identity { generation, ..Identity::new(&node.name, Role::Node)? };
         let shares_machine = nodes.iter().filter(|it| it.machine == node.machine).nth(1).is_some();
         let planned = NodeConfig {
             contacts,
@@ -207,12 +207,7 @@ pub fn write(
     folder.write_new(&paths, || {
         in_parallel(&nodes, write_node)?;
         // Until now, a plan that has failed or was interrupted can simply be made again.
-        if let Some(old) = replaces {
-            NameChanges::of(folder.path()).inherit(&NameChanges::of(old.path()))?;
-            folder.await_restore()?;
-        } else {
-            folder.end_wait_for_restore()?;
-        }
+        lost_names::begin_record(folder, replaces, &file, (operator.cluster_id(), generation))?;
         folder.write_keys(&authority, &operator)?;
         folder.write(&file)
     })?;

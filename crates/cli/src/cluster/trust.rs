@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use futures::{StreamExt, future::join_all, stream};
 use kiln_client::{AuditAction, Client, ClusterFile, JoinToken, Settings};
-use kiln_net::{Authority, Credential, Identity, Principal, pool_of, pool_prefix};
+use kiln_net::{Authority, Credential, Identity, Principal, Role, pool_of, pool_prefix};
 use kiln_node::{NodeConfig, write_private};
 use kiln_types::{FIRST_OPERATOR, ShardId};
 use serde_json::json;
@@ -85,8 +85,10 @@ pub async fn invite(context: &Context, folder: &ClusterFolder, args: InviteArgs)
     let config = members::new_config(context, folder, &args.node).await?;
     let authority = folder.authority()?;
     let client = context.connect_to(folder.path()).await?;
+    let invitation = client.invite(&authority, &config.name, args.valid_for).await?;
+    names::note_enrolment(&client, folder.path(), invitation.pass()?.identity(), Role::Node).await;
     let token = JoinToken {
-        invitation: client.invite(&authority, &config.name, args.valid_for).await?,
+        invitation,
         contacts: config.contacts.clone(),
         shards: config.shards,
         config: toml::to_string(&config)?,
@@ -177,6 +179,7 @@ pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<(
         (true, _) => Principal::Node(name.clone()),
         _ => Principal::Person(name.clone()),
     };
+    ensure!(subject != Principal::everyone(), "give one name; `kiln cluster users` lists them");
     let client = context.connect_to(dir).await?;
     // Shard 0 does not know of a planned node until it joins.
     let is_planned = node && ClusterFile::read(dir)?.nodes.iter().any(|it| it.name == name);

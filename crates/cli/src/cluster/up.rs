@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use futures::{StreamExt, stream};
 use kiln_client::{AUTHORITY_FILE, ClusterFile, NodeEntry, Settings};
-use kiln_net::{Credential, Runtimes, Tls};
+use kiln_net::{Runtimes, Tls};
 use kiln_node::NodeConfig;
 use kiln_protocol::{Identify, NodeProcess, session::PROBE_TIMEOUT};
 use serde_json::json;
@@ -118,7 +118,7 @@ pub async fn bring_up(
     // A node that started beside a running copy of the cluster would join it, with an old disk. A refusal
     // leaves the cluster's file as it is, since only that tells where a copy came from.
     if file.bootstrapped {
-        count_own_nodes(folder, &file).await?;
+        count_own_nodes(context, folder, &file).await?;
         record_moves(folder, &names).await?;
     }
     let ready = async {
@@ -126,13 +126,13 @@ pub async fn bring_up(
         loop {
             start_missing(folder, &mut nodes)?;
             tokio::select! {
-                ready = bootstrap::until_ready(folder, None, &mut file, &names, &mut awaited) => { ready?; }
+                ready = bootstrap::until_ready(folder, context.credential.as_deref(), &mut file, &names, &mut awaited) => { ready?; }
                 error = restart_failed_nodes(folder, &mut nodes) => return Err(error),
                 error = follow_moves(folder, &planned), if planned.bootstrapped => return Err(error),
             }
             // A shard may not yet have noticed that a node was killed a moment ago.
             let all_run = names.iter().all(|name| process::runs(&folder.config(name)));
-            if all_run && count_own_nodes(folder, &file).await? == names.len() {
+            if all_run && count_own_nodes(context, folder, &file).await? == names.len() {
                 return Ok(());
             }
             awaited = "every node to answer at its address".into();
@@ -205,8 +205,12 @@ async fn follow_moves(folder: &ClusterFolder, file: &ClusterFile) -> anyhow::Err
 
 /// How many of the folder's nodes answer at their addresses. It fails if another process does. A copy
 /// of the folder has the same addresses, names and keys, so only the process tells them apart.
-async fn count_own_nodes(folder: &ClusterFolder, file: &ClusterFile) -> Result<usize> {
-    let credential = Credential::load(&folder.path().join(&file.credential))?;
+async fn count_own_nodes(
+    context: &Context,
+    folder: &ClusterFolder,
+    file: &ClusterFile,
+) -> Result<usize> {
+    let credential = file.credential(folder.path(), context.credential.as_deref())?;
     let network = &Tls::network(&credential, Runtimes::current());
     let ask = |node: NodeEntry| async move {
         // Its own file has the address that it uses now.

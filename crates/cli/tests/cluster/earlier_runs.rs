@@ -116,3 +116,30 @@ fn a_failed_commands_output_lasts_as_long_as_its_job() {
     assert!(is_whole && logs.contains("bad-header"), "{logs}");
     assert_eq!(logs.matches("cooked").count(), 3000);
 }
+
+#[test]
+fn all_that_a_successful_command_printed_lasts_as_long_as_its_job() {
+    let cluster = Cluster::start_with(
+        "--nodes 1 --slots 2 --set store.hold_ms=2000 --set history.archive_every_ms=600 \
+         --set history.inner_objects_ms=1000",
+    );
+    let [module, tool] = [FILES_TASKS, FILES_TOOL].map(|it| cluster.put(it));
+    cluster.write("src/large", noise(2 << 20));
+    let printed = String::from_iter((0..15_000).map(|it| format!("{it},")));
+    cluster.write("src/text", &printed);
+    let sources = cluster.put(&cluster.path("src"));
+    let scripts = r#"[["print >", "cat /src/text"]]"#;
+    // The command succeeds, and its parent cannot return so much.
+    let job = text(
+        &cluster.kiln(&["run", &module, "run_all", &tool, &sources, scripts]).fails("misuse")["job"],
+    );
+    let command = text(&cluster.kiln(&["tasks", &job]).ok()["tasks"][1]["task"]);
+    let stdout = text(&cluster.kiln(&["join", &command]).ok()["result"]["stdout"]);
+    let before_bytes = durable_bytes(&cluster);
+    cluster.kiln(&["unpin", &sources]).ok();
+    wait_until("its input is collected", || durable_bytes(&cluster) < before_bytes - (2 << 20));
+    await_epochs(&cluster, 3);
+
+    cluster.kiln(&["get", &stdout, "--in", &job, "-o", &cluster.path("log")]).ok();
+    assert_eq!(std::fs::read_to_string(cluster.path("log")).unwrap(), format!(">{printed}\n"));
+}

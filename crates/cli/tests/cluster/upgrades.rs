@@ -82,6 +82,37 @@ fn the_live_jobs_of_format_12_end_rightly_and_their_module_still_runs() {
     join("cancelled_step", 1).fails("cancelled");
 }
 
+/// `make_printed.py` says what the jobs are.
+#[test]
+fn the_jobs_of_format_13_keep_what_is_left_of_their_commands_output_and_can_be_backed_up() {
+    let (_turn, cluster) = unpack("13-printed");
+    let facts: Value =
+        serde_json::from_slice(&fs::read(cluster.path("facts.json")).unwrap()).unwrap();
+    for config in NODES.map(|name| cluster.dir.join(format!("config/{name}/node.toml"))) {
+        let mut fields: toml::Table = fs::read_to_string(&config).unwrap().parse().unwrap();
+        fields["history"]["inner_objects_ms"] = 1_000.into();
+        fs::write(config, fields.to_string()).unwrap();
+    }
+    cluster.up();
+    let check = || {
+        let logs = || {
+            let mut logs = cluster.kiln(&["logs", &text(&facts["gone"]["job"])]);
+            logs.finish().1 + &logs.stderr()
+        };
+        wait_until("the job says what it has lost", || logs().contains("no longer stored"));
+        crate::holds::await_epochs(&cluster, 4);
+        let [stdout, job] = ["stdout", "job"].map(|it| text(&facts["kept"][it]));
+        cluster.kiln(&["get", &stdout, "--in", &job, "-o", &cluster.path("log")]).ok();
+        assert!(fs::read_to_string(cluster.path("log")).unwrap().ends_with("kept 9999\n"));
+    };
+    check();
+    assert_eq!(cluster.kiln(&["cluster", "backup", "-o", &cluster.path("backup")]).ok()["jobs"], 2);
+    cluster.kiln(&["cluster", "down"]).ok();
+    fs::remove_dir_all(cluster.dir.join("nodes")).unwrap();
+    cluster.kiln(&["cluster", "restore", &cluster.path("backup")]).ok();
+    check();
+}
+
 /// Returns the right to a recorded cluster's addresses, and the cluster, which is not running.
 fn unpack(recording: &str) -> (Option<UnixListener>, Cluster) {
     // A cluster keeps its addresses, so another run of this test must wait for them.

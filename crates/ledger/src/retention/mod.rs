@@ -73,6 +73,9 @@ pub(crate) struct FinishedJobs {
     /// The ids of the submits whose key found a job. They have a limit of their own, so that they
     /// push out no deleted job.
     repeats: Tombstones,
+    /// The keys of restored jobs that are in other shards, since their cluster had another number of those.
+    #[serde(default, deserialize_with = "kiln_types::decode_map")]
+    moved_keys: imbl::OrdMap<JobKey, JobId>,
     /// The key at which the search for stale keys continues.
     swept_key: Option<JobKey>,
     #[serde(skip)]

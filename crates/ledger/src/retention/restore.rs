@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiln_protocol::job_pins::PinChange;
-use kiln_types::{JobKey, Object, Outcome, Receipt};
+use kiln_types::{JobId, JobKey, Object, Outcome, Receipt};
 use serde::{Deserialize, Serialize};
 
 use super::{ArchivedJob, SegmentBlob};
@@ -51,6 +51,21 @@ impl Ledger {
         self.retention.archive.add(&taken, None, file, self.retention.clock);
         for RestoredJob { job, pinned_for, .. } in jobs {
             self.change_pin(job.id, job.user, PinChange::Keep(pinned_for));
+        }
+    }
+
+    /// The job in another shard that a submit with this id and key must go to, unless that has gone.
+    pub fn moved_job(&self, id: JobId, key: Option<JobKey>) -> Option<JobId> {
+        self.retention.moved_keys.get(&key?).copied().filter(|_| self.find_job(id, key).is_none())
+    }
+
+    pub(crate) fn move_keys(&mut self, keys: Vec<(JobKey, JobId)>) {
+        self.retention.moved_keys.extend(keys);
+    }
+
+    pub(crate) fn free_key(&mut self, key: JobKey, job: JobId) {
+        if self.retention.moved_keys.get(&key) == Some(&job) {
+            self.retention.moved_keys.remove(&key);
         }
     }
 }

@@ -24,7 +24,7 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 pub struct Identity {
     /// Its name and role.
     pub holder: Peer,
-    /// How many times that name had been revoked when this was issued.
+    /// The first that was valid for that name when this was issued. It is 0 until the name is revoked.
     pub generation: u32,
     /// When it stops working, in seconds since 1970.
     pub expires_s: u64,
@@ -126,6 +126,6 @@ impl Identity {
     }
 }
 
-fn since_1970() -> Duration {
+pub(super) fn since_1970() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

@@ -26,7 +26,7 @@ pub use identity::Identity;
 pub use invitation::{Invitation, InvitationShare};
 pub use listener::{Listener, Server};
 pub use pool::{PoolApplication, pool_of, pool_prefix};
-pub use revocations::{Principal, Revocations, Revoked};
+pub use revocations::{Principal, Revocations, Revoked, fresh_generation};
 use tokio::runtime::Handle;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 

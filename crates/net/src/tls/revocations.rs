@@ -28,6 +28,13 @@ pub enum Principal {
     Node(String),
 }
 
+impl Principal {
+    /// Stands for all people in a list of the [`Revoked`]. No credential can have this name.
+    pub fn everyone() -> Self {
+        Self::Person("*".into())
+    }
+}
+
 impl From<&Peer> for Principal {
     fn from(Peer { name, role }: &Peer) -> Self {
         match role {
@@ -40,6 +47,14 @@ impl From<&Peer> for Principal {
 /// For each principal that was ever revoked, the first generation of its credentials that is still
 /// valid. The numbers only grow, so lists can be merged in any order and an old one does no harm.
 pub type Revoked = BTreeMap<Principal, u32>;
+
+/// A generation that no credential has reached, even one whose record a cluster has lost. Each name's
+/// generations are the times of its revocations, in seconds, so this is the time now.
+pub fn fresh_generation() -> u32 {
+    /// Leaves generations for later revocations, however wrong the clock is.
+    const LATEST: u64 = u32::MAX as u64 - (1 << 24);
+    (super::identity::since_1970().as_secs() + 1).min(LATEST) as u32
+}
 
 /// What one process knows to be revoked. Clones share it.
 #[derive(Clone, Default)]
@@ -118,6 +133,10 @@ impl Revocations {
     ) -> Result<RevocationGuard, NetError> {
         let mut vouchers = vec![(Principal::from(&who.holder), who.generation)];
         vouchers.extend_from_slice(&who.sponsors);
+        // Whoever has the authority's key could make a new credential, and must be able to end the rest.
+        let people =
+            vouchers.iter().filter(|it| matches!(it.0, Principal::Person(_)) && !who.is_endorsed);
+        vouchers.extend(people.map(|it| it.1).min().map(|it| (Principal::everyone(), it)));
         let mut state = self.0.lock();
         if state.revokes(&vouchers) {
             return Err(NetError::Revoked(who.holder.name.clone()));

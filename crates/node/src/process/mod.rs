@@ -46,6 +46,7 @@ pub use self::{
     home::{has_run_elsewhere, may_have_moved, record_move},
     native::{NATIVE_HELPER_COMMAND, start_native_runner},
     preflight::check,
+    revocations::revocations_beside,
 };
 use crate::{
     NodeConfig,
@@ -158,8 +159,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     logs.serve(&mut router, worker.clone(), store.clone());
     serve_stats(&mut router, worker.clone(), store.clone(), observations.clone());
     serve_self(&mut router, &config, info.clone(), leaders.clone());
-    let revocations =
-        RevocationList::follow(credential.revocations().clone(), &config.dir, worker.revoked());
+    let revocations = RevocationList::of_node(&config, &credential, worker.revoked());
     revocations.serve(&mut router, leaders.clone(), worker.clone(), config.transient);
     gate::install(&mut router, config.name.clone(), revocations.clone(), worker.clone());
     let problems = network.problems().clone();

@@ -16,7 +16,7 @@ use std::{
 };
 
 use futures::FutureExt;
-use kiln_net::{Principal, Revocations, Revoked, Router, pool_of};
+use kiln_net::{Credential, Principal, Revocations, Revoked, Router, pool_of};
 use kiln_protocol::{
     Leaders,
     backup::AdoptRevoked,
@@ -34,12 +34,19 @@ use tokio::{
 };
 
 use super::write_private;
+use crate::NodeConfig;
 
 const FILE: &str = "revocations.json";
 const LOOK_AT_CLOCK_EVERY: Duration = Duration::from_secs(1);
 /// Shard 0 has usually sent its list by then.
 const ASK_PEERS_AFTER: Duration = Duration::from_secs(1);
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Where a node keeps its list a second time, so that the list lasts as long as its credential does, and
+/// a restore into emptied folders can take it in.
+pub fn revocations_beside(credential: &Path, cluster_id: u64) -> PathBuf {
+    credential.with_file_name(format!("revocations-{cluster_id:016x}.json"))
+}
 
 /// The credentials that this node turns away. It saves each that it learns of.
 #[derive(Clone)]
@@ -79,24 +86,41 @@ impl Doubt {
 }
 
 impl RevocationList {
+    pub(crate) fn of_node(
+        config: &NodeConfig,
+        credential: &Credential,
+        heard: watch::Receiver<HeardRevocations>,
+    ) -> Self {
+        let beside = revocations_beside(&config.credential, credential.cluster_id());
+        Self::follow(credential.revocations().clone(), vec![config.dir.join(FILE), beside], heard)
+    }
+
     /// Loads what the node knew when it last ran, and then follows what the shards say.
     ///
-    /// The file may be stale or missing, so users are refused until shard 0 has sent its list. What
+    /// The `files` may be stale or missing, so users are refused until shard 0 has sent its list. What
     /// the others may do until then is in `gate.rs`.
-    pub(crate) fn follow(
+    fn follow(
         revocations: Revocations,
-        dir: &Path,
+        files: Vec<PathBuf>,
         mut heard: watch::Receiver<HeardRevocations>,
     ) -> Self {
-        let path = dir.join(FILE);
-        let saved = fs::read(&path).ok().and_then(|json| serde_json::from_slice(&json).ok());
         revocations.mark_stale();
         let doubt = Doubt { awake_at: BootClock.now(), pauses: 0, is_sure: false };
         let known = watch::Sender::new(with_digest(Revoked::new()));
         let list = Self { revocations, known, doubt: Arc::new(doubt.into()) };
-        list.merge(&Vec::<(Principal, u32)>::into_iter(saved.unwrap_or_default()).collect());
-        // Saving is a task of its own, so that a slow disk delays no revocation.
-        tokio::spawn(save_each(path, list.known.subscribe()));
+        let read =
+            |path| serde_json::from_slice::<Vec<(Principal, u32)>>(&fs::read(path).ok()?).ok();
+        let saved =
+            Vec::from_iter(files.iter().map(|it| Revoked::from_iter(read(it).unwrap_or_default())));
+        saved.iter().for_each(|it| list.merge(it));
+        for (path, saved) in files.into_iter().zip(saved) {
+            let mut known = list.known.subscribe();
+            if known.borrow().0 != saved {
+                known.mark_changed();
+            }
+            // Saving is a task of its own, so that a slow disk delays no revocation.
+            tokio::spawn(save_each(path, known));
+        }
         let this = list.clone();
         tokio::spawn(async move {
             while heard.changed().await.is_ok() {
@@ -145,8 +169,8 @@ impl RevocationList {
         });
         let this = self.clone();
         router.on_call(move |_, AdoptRevoked(revoked)| {
-            // Until it is sure, the gate lets only the authority's holder make this call.
-            std::future::ready((!this.is_sure()).then(|| this.merge(&revoked)).is_some())
+            this.merge(&revoked);
+            std::future::ready(this.known.borrow().0.clone())
         });
         let this = self.clone();
         router.on_call(move |_, GetRevokedNodes| {
@@ -301,8 +325,8 @@ async fn a_node_with_no_session_with_shard_zero_asks_it_for_the_list_and_lets_us
     let leader = kiln_protocol::LeaderRef { identity, term: 1, address: zero.address() };
     leaders.learn(kiln_types::ShardId(0), leader);
 
-    let (dir, heard) = (tempfile::tempdir().unwrap(), watch::Sender::default());
-    let list = RevocationList::follow(Revocations::default(), dir.path(), heard.subscribe());
+    let heard = watch::Sender::default();
+    let list = RevocationList::follow(Revocations::default(), Vec::new(), heard.subscribe());
     let admit = list.clone().admit_users_without_session(leaders, heard.subscribe(), || true);
     timeout(Duration::from_secs(60), admit).await.unwrap();
     assert!(list.revocations.has(&ada, 1));

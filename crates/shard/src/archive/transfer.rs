@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use kiln_ledger::{ArchivedJob, Job, Task};
 use kiln_protocol::backup::{JobPage, JobRecord, JobRefusal};
-use kiln_types::{Handle, Home, JobId, Object, Outcome};
+use kiln_types::{Handle, Home, JobId, JobKey, Object, Outcome};
 
 use super::{
     format::{self, JOB},
@@ -66,9 +66,9 @@ impl PageDraft {
     }
 }
 
-/// Fails if a shard could not put the job `id` together from these sections of its pages.
-pub fn check_record(id: JobId, sections: Vec<Bytes>) -> Result<(), JobRefusal> {
-    assemble(id, &JobRecord { sections, is_own: true }, &BTreeMap::new()).map(drop)
+/// Fails if a shard could not put the job `id` together from these sections of its pages. Gives its key.
+pub fn check_record(id: JobId, sections: Vec<Bytes>) -> Result<Option<JobKey>, JobRefusal> {
+    assemble(id, &JobRecord { sections, is_own: true }, &BTreeMap::new()).map(|job| job.key())
 }
 
 /// The job that was cut into pages, with the objects that have new `homes` in those. Any other object of

@@ -9,11 +9,11 @@ use kiln_protocol::{
     NotLeader,
     audit::{AuditAction, AuditEvent},
     backup::{
-        ExportJob, ExportJobPins, ExportPins, ExportRegistry, ExportedJobPin, JobPage, JobRecords,
-        JobRefusal, RestoreJobs, RestoreName, RestorePin,
+        ExportJob, ExportJobPins, ExportPins, ExportRegistry, ExportedJobPin, FreeKey, JobPage,
+        JobRecords, JobRefusal, RestoreJobs, RestoreKeys, RestoreName, RestorePin,
     },
 };
-use kiln_types::{Handle, JobId};
+use kiln_types::{Handle, JobId, JobKey};
 use tokio::sync::Mutex;
 
 use super::{
@@ -23,6 +23,7 @@ use super::{
 };
 use crate::{
     LocalShards,
+    access::may_act_for,
     archive::{
         BlobError, JobDetail, StoredBlob, ThirdCopy, format, off_thread,
         transfer::{PageDraft, assemble},
@@ -50,6 +51,11 @@ pub(super) fn add_routes(shards: &LocalShards, router: &mut Router) {
     shards.route(router, export_job);
     shards.route(router, restore_name);
     shards.route(router, restore_pin);
+    shards.route(router, |inbox, _, RestoreKeys { keys, .. }| async move {
+        let command = Box::new(LedgerCommand::MoveKeys(keys));
+        inbox.call(|reply| LeaderCall::Commit { command, reply }).await
+    });
+    shards.route(router, free_key);
     // A huge job takes longer than a caller waits. So the work outlives the call, and the repeat waits
     // for its turn, and finds the answer.
     let last = Arc::new(Mutex::new(None::<(u64, Refused)>));
@@ -105,12 +111,28 @@ async fn export_job(
 async fn restore_name(
     inbox: Inbox,
     peer: Arc<Peer>,
-    RestoreName { enrolment, fresh_generation }: RestoreName,
+    RestoreName(enrolment): RestoreName,
 ) -> Result<(), NotLeader> {
     let (Principal::Person(name) | Principal::Node(name)) = &enrolment.subject;
     let detail = enrolment.role.map_or("revoked".into(), |role| role.to_string());
     let event = AuditEvent::new(&peer.name, AuditAction::Restore, name, detail);
-    trust::commit(&inbox, RegistryCommand::Restore(enrolment, fresh_generation), event).await
+    trust::commit(&inbox, RegistryCommand::Restore(enrolment), event).await
+}
+
+async fn free_key(
+    inbox: Inbox,
+    peer: Arc<Peer>,
+    FreeKey { user, key, job }: FreeKey,
+) -> Result<(), NotLeader> {
+    let key = JobKey::new(&user, &key);
+    // Only what changes something is committed, or a user could flood the log.
+    let has_moved =
+        inbox.ask_confirmed(move |_, state| state.ledger.moved_job(job, Some(key)) == Some(job));
+    if !may_act_for(&peer, &user) || !has_moved.await? {
+        return Ok(());
+    }
+    let command = Box::new(LedgerCommand::FreeKey(key, job));
+    inbox.call(|reply| LeaderCall::Commit { command, reply }).await
 }
 
 async fn restore_pin(

@@ -58,7 +58,14 @@ pub(super) async fn submit(
     let Some(_ticket) = ticket.await? else { return Ok(Err(SubmitError::Overloaded)) };
     let _turn = shards.context().limiter.take(&peer).await;
     let owner = user.clone();
-    if inbox.ask(move |_, state| state.ledger.has_heavy_recent_jobs(&owner)).await? {
+    let look = inbox.ask(move |_, state| {
+        (state.ledger.has_heavy_recent_jobs(&owner), state.ledger.moved_job(id, key))
+    });
+    let (is_heavy, moved) = look.await?;
+    if let Some(job) = moved {
+        return Ok(Err(SubmitError::KeyHasMoved(job)));
+    }
+    if is_heavy {
         inbox.make_way.notify_one();
     }
     let services = inbox.archive.services();

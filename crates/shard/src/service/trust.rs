@@ -70,7 +70,7 @@ async fn enrol(inbox: Inbox, peer: Arc<Peer>, call: Enrol) -> TrustReply<u32> {
 }
 
 async fn revoke(inbox: Inbox, peer: Arc<Peer>, call: Revoke) -> TrustReply<Option<u32>> {
-    let Revoke { subject, only_if_known } = call;
+    let Revoke { subject, only_if_known, fresh_generation } = call;
     if subject == Principal::from(&*peer) {
         return Ok(Err(TrustError::OwnCredential));
     }
@@ -83,7 +83,7 @@ async fn revoke(inbox: Inbox, peer: Arc<Peer>, call: Revoke) -> TrustReply<Optio
         Principal::Person(name) => AuditEvent::new(&peer.name, AuditAction::Revoke, name, "person"),
         Principal::Node(name) => AuditEvent::new(&peer.name, AuditAction::Revoke, name, "node"),
     };
-    commit(&inbox, RegistryCommand::Revoke(subject.clone()), event).await?;
+    commit(&inbox, RegistryCommand::Revoke(subject.clone(), fresh_generation), event).await?;
     inbox.ask(move |_, state| Ok(Some(state.registry.generation(&subject)))).await
 }
 

@@ -1,4 +1,4 @@
-//! The conversions of the catalog.
+//! The conversions of the catalog and the registry.
 
 use rmpv::Value;
 
@@ -22,6 +22,7 @@ pub(super) const CONVERSIONS: &[Conversion] = &[
     removed("StorageAccount.last_share_bytes"),
     Conversion { format: 8, of: "StorageAccount", change: Change::Edit(loosen_recent_bytes) },
     Conversion { format: 13, of: "Catalog.rules", change: Change::Remove },
+    Conversion { format: 14, of: "Registry.fresh_generation", change: Change::Remove },
 ];
 
 /// They included lost attempts' garbage, which must get no request refused before the next recount.

@@ -183,6 +183,19 @@ async fn publish_under_each(names: Vec<String>, tree: Tree) -> Result<()> {
     names.iter().try_for_each(|name| kiln::publish(name, &tree))
 }
 
+/// Publishes two folders that each count 2 to the power `doublings` bytes, and take almost none.
+#[kiln::task(caps(read, write, publish))]
+async fn publish_repeating(doublings: u32) -> Result<()> {
+    for name in ["x", "y"] {
+        let mut tree = Tree::from_paths([("file", Blob::from_bytes(name.as_bytes())?)])?;
+        for _ in 0..doublings {
+            tree = Tree::from_paths([("a", tree), ("b", tree)])?;
+        }
+        kiln::publish(name, &tree)?;
+    }
+    Ok(())
+}
+
 #[kiln::task(caps(write, publish))]
 async fn publish_then_fail(name: String) -> Result<()> {
     kiln::publish(&name, &Blob::from_bytes(b"never seen")?)?;

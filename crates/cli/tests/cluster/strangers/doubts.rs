@@ -29,6 +29,7 @@ fn start(cluster: &Cluster, name: &str) -> Running {
 
 fn forget_revocations(cluster: &Cluster, name: &str) {
     fs::remove_file(cluster.node(name).dir.unwrap().join("revocations.json")).ok();
+    crate::team::backup::forget_lists(cluster, name);
 }
 
 /// Whether the node keeps `who` from `method` because they may be revoked.

@@ -26,6 +26,7 @@ async fn a_shard_keeps_a_revoked_operator_out_with_no_help_from_shard_zero() {
         let node = cluster.node(name);
         // As if the node had been down while the rest of its shard recorded the revocation.
         fs::remove_file(node.dir.unwrap().join("revocations.json")).ok();
+        crate::team::backup::forget_lists(&cluster, name);
         cluster.kiln(&["node", "--config", node.config.to_str().unwrap()])
     };
     let _running = Vec::from_iter(one.iter().map(start));

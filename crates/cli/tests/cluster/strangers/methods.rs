@@ -28,6 +28,7 @@ const FOR_USERS: &[&str] = &[
     "job.delete",
     "job.ends",
     "job.find",
+    "job.free_key",
     "job.join",
     "job.list",
     "job.misses",

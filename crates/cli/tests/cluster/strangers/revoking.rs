@@ -76,6 +76,7 @@ async fn a_node_that_restarts_out_of_shard_zeros_reach_remembers_and_admits_no_u
     raw::until_verdict(&ada, to, Err(NetError::Starting)).await;
     until_revoked_at(&cluster, "n1", &boss).await;
     fs::remove_file(cluster.node("n0").dir.unwrap().join("revocations.json")).ok();
+    crate::team::backup::forget_lists(&cluster, "n0");
     cluster.up();
     raw::until_verdict(&ada, to, Ok(())).await;
     until_revoked_at(&cluster, "n0", &boss).await;

@@ -21,7 +21,7 @@ use crate::{
 
 const FIRST_FORMAT_WITH_BACKUPS: u32 = 13;
 
-fn files_in(folder: impl AsRef<Path>) -> BTreeMap<PathBuf, Vec<u8>> {
+pub(super) fn files_in(folder: impl AsRef<Path>) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path());
     let read = |path: PathBuf| match path.is_dir() {
         true => files_in(path),
@@ -43,8 +43,21 @@ fn lasting(mut value: Value) -> Value {
     value
 }
 
-fn each(list: &Value, field: &str) -> Vec<Value> {
+pub(super) fn each(list: &Value, field: &str) -> Vec<Value> {
     list.as_array().unwrap().iter().map(|it| it[field].clone()).collect()
+}
+
+/// Stops the cluster, and deletes its nodes' data.
+pub(super) fn empty(cluster: &Cluster) {
+    cluster.kiln(&["cluster", "down"]).ok();
+    fs::remove_dir_all(cluster.dir.join("nodes")).unwrap();
+}
+
+/// Deletes the list of the revoked that a node keeps beside its credential.
+pub fn forget_lists(cluster: &Cluster, node: &str) {
+    let credential = cluster.node(node).config.with_file_name("credential.pem");
+    let cluster_id = kiln_net::Credential::load(&credential).unwrap().cluster_id();
+    _ = fs::remove_file(kiln_node::revocations_beside(&credential, cluster_id));
 }
 
 /// Gives Ada some of everything, and returns the handle of her tree.
@@ -189,11 +202,12 @@ fn a_cluster_with_another_authority_and_other_shards_takes_a_backup_in() {
 }
 
 #[tokio::main]
-async fn is_archived(cluster: &Cluster, job: &str) -> bool {
+pub(super) async fn is_archived(cluster: &Cluster, job: &str) -> bool {
     use kiln_protocol::watch::{JobsCursor, ListJobs};
     let from = Some(JobsCursor::Archived(u32::MAX, 0));
-    let call = ListJobs { shard: kiln_types::ShardId(0), user: None, from };
-    let page = cluster.client().await.leaders().call(&call).await.unwrap();
+    let client = cluster.client().await;
+    let shard = job.parse::<kiln_types::JobId>().unwrap().shard(client.leaders().shard_count());
+    let page = client.leaders().call(&ListJobs { shard, user: None, from }).await.unwrap();
     page.jobs.iter().any(|it| it.id.to_string() == job)
 }
 
@@ -238,7 +252,8 @@ fn a_credential_that_is_newer_than_the_backup_can_be_revoked_after_a_restore() {
     fs::remove_dir_all(cluster.dir.join("nodes")).unwrap();
     // As if the cluster's folder were a copy from before all that.
     _ = fs::remove_file(cluster.dir.join("name-changes.jsonl"));
-    run(&["restore backup"]);
+    forget_lists(&cluster, "n0");
+    run(&["restore backup --keep-credentials"]);
     operator.kiln("cluster revoke eve").fails("other");
     run(&["revoke ada", "revoke bob", "revoke eve --unlisted"]);
     for folder in ["old-ada", "old-bob", "ada", "bob", "eve"] {
@@ -272,7 +287,8 @@ fn a_restore_keeps_the_revocations_and_users_that_came_after_the_backup() {
 
     run(&["down"]);
     fs::remove_dir_all(old.dir.join("nodes")).unwrap();
-    run(&["restore backup"]);
+    // Eve was an operator, and may have revoked others.
+    run(&["restore backup --keep-credentials"]);
     check(&operator);
     run(&["down"]);
 
@@ -281,7 +297,7 @@ fn a_restore_keeps_the_revocations_and_users_that_came_after_the_backup() {
     operator.kiln(&format!("cluster {plan}")).ok();
     let config = new.node("a").config;
     let _node = Running::start(&mut new.command(&["node", "--config", config.to_str().unwrap()]));
-    operator.kiln(&format!("cluster restore {}", old.path("backup"))).ok();
+    operator.kiln(&format!("cluster restore {} --keep-credentials", old.path("backup"))).ok();
     check(&operator);
 }
 
@@ -309,32 +325,6 @@ fn a_restore_keeps_out_the_nodes_and_pools_that_were_removed_after_the_backup() 
     fs::remove_dir_all(cluster.dir.join("nodes")).unwrap();
     run(&["restore backup"]);
     assert_eq!(revoked(&cluster), before);
-}
-
-#[test]
-fn a_restore_brings_back_the_lost_output_of_a_job_that_the_cluster_still_lists() {
-    let cluster = Cluster::start_with("--nodes 1 --slots 2 --set history.archive_every_ms=3600000");
-    let (operator, ada) = (User::operator(&cluster), User::add(&cluster, "ada"));
-    let job = ada.run("write_noise 1 500000 --name nightly");
-    for line in ["pin nightly", "get nightly:result -o before"] {
-        ada.kiln(line).ok();
-    }
-    let label = Value::from(format!("restored for job {job}"));
-    let is_mended = || each(&ada.kiln("pins").ok()["pins"], "label").contains(&label);
-    for line in ["backup -o backup", "restore backup"] {
-        operator.kiln(&format!("cluster {line}")).ok();
-    }
-    assert!(!is_mended());
-
-    operator.kiln("cluster down").ok();
-    for node in fs::read_dir(cluster.dir.join("nodes")).unwrap() {
-        _ = fs::remove_dir_all(node.unwrap().path().join("store"));
-    }
-    operator.kiln("cluster up").ok();
-    operator.kiln("cluster restore backup").ok();
-    assert!(is_mended());
-    ada.kiln("get nightly:result -o after").ok();
-    assert_eq!(digest(&cluster, "after"), digest(&cluster, "before"));
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! What a team does with its builds: names, finds, shares, fetches and keeps them, and drives them from CI.
 
-mod backup;
+pub mod backup;
 mod ci;
 mod names;
 mod outputs;
+mod restores;
+mod revoked;
 mod sharing;
 mod urgency;
 mod watching;
