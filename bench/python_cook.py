@@ -195,7 +195,7 @@ def main() -> None:
     parser.add_argument("--cores", type=int, default=4)
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--count", type=int, default=2100, help="how many textures")
-    parser.add_argument("--batch", type=int, default=200, help="the most textures in a batch")
+    parser.add_argument("--batch", type=int, default=50, help="the most textures in a batch")
     parser.add_argument("--runs", type=int, default=3)
     args = parser.parse_args()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-args.cores :])

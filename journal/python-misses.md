@@ -17,7 +17,9 @@ A native task does not judge its own misses. It notes them in its result, and it
 ## Who is asking
 
 Packages and the standard library miss all the time: `TMPDIR`, `/etc/mime.types`, optional accelerators. So a miss counts in full only if the nearest frame that is not plumbing, such as `os` or `pathlib`, is the user's.
-Any other code's miss counts beside the script or an input, in a folder of `/` that is not the system's, and for a path or a program that the sources quote.
+Any other code's miss counts beside the script or an input, in a folder of `/` that is not the system's, and for a path, a program or a variable that the sources quote.
+
+Failing each copy of `os.environ` would fail `subprocess.run(env={**os.environ, ...})`. So going through it counts only if the sources quote a variable that is set, or its prefix.
 
 The sandbox's record was not enough. It has only a path's first missing name, and nothing in `/tmp`, which is also the task's home folder. So six functions of `os`, and `open`, are wrapped, and act only when they fail.
 
@@ -35,7 +37,7 @@ For a file that a child returns, the parent looks in the trees that it was given
 
 ## What is left
 
-- A variable that C code, a package or a subprocess reads, or that is looked up in a copy of `os.environ`. Failing each copy would fail `subprocess.run(env={**os.environ, ...})`. Test: `a_task_takes_a_variable_for_unset_if_it_asks_a_copy_of_the_environment`.
+- A variable that C code or a subprocess reads, since nothing sees that, or whose name only a package knows. Failing those would fail on `TERM` and `DISPLAY`. Test: `a_task_takes_a_variable_for_unset_if_only_a_package_knows_its_name`.
 - A computed path in `/tmp` or a system folder that such code misses. Nothing tells it from the loader's search for libraries.
 
 **Cost.** `kiln run` lists about a dozen folders, and starts `python3` for its `sys.path` if the sources can catch an error. Code that reads a variable which happens to be set at home, such as `CI` or `USER`, now fails with advice.

@@ -20,9 +20,9 @@ A 64-bit interpreter needs `wasm64`. WASI preview 1 has 32-bit pointers in its c
 | What differs | Now |
 |---|---|
 | `struct`'s and `array`'s native `l`, `L`, `n`, `N` and `P` | They become `q` and `Q`, which have Linux's size and alignment. An array's `typecode` then says `Q`. |
-| A float as a seed | It is hashed by Linux's rule, modulo 2**61 - 1. |
+| `hash()` of a number or a tuple, and a float as a seed | They follow Linux's rules, except inside a `__hash__` method, which must agree with C. |
 | `sys.maxsize` | The user's code gets Linux's. Passing that to C raises. Setting it for everyone would break `gzip`, which does so. |
-| `hash()` of a tuple, a float or a large int, and so a set's order | **Stays.** `Py_hash_t` is the size of a pointer throughout CPython, and sets index by it in C. The order is the same in every attempt. |
+| The order of a set of tuples, floats or large ints | **Stays.** `Py_hash_t` is the size of a pointer throughout CPython, and sets index by it in C. The order is the same in every attempt. |
 | `memoryview.cast("L")` | **Stays.** It is a method of a built-in type, so it needs a patch to CPython. |
 
 ## A skipped import's effects

@@ -14,7 +14,7 @@ TO_LINEAR = np.round((np.arange(256) / 255) ** GAMMA * 65535).astype(np.uint32)
 FROM_LINEAR = np.round((np.arange(65536) / 65535) ** (1 / GAMMA) * 255).astype(np.uint8)
 
 
-@kiln.task(image="art", cache="shared", batch=200)
+@kiln.task(image="art", cache="shared", batch=50)
 def cook(png: Path, out: kiln.Out) -> None:
     (out / png.with_suffix(".dds")).write_bytes(texture(png))
 

@@ -12,6 +12,7 @@
 //! | `named below /TOP` | They quote a path below this folder that exists. |
 //! | `program NAME` | They quote it, and it is on the `PATH`. |
 //! | `importable NAME`, `variable NAME` | The user's Python has this module, or this variable. |
+//! | `named variable NAME` | The sources quote it, or its start up to a `_`. There is also one for `*` if there is any. |
 //! | `given NAME` | A file of this name is an argument. |
 
 use std::{
@@ -28,6 +29,9 @@ use std::{
 const MAX_LISTED: usize = 20_000;
 /// `MOUNT` in `sdk/python/kiln/_watch.py` has this many folders above it.
 const FOLDERS_ABOVE: usize = 4;
+/// A native task has values of its own for these, and the shell sets the last.
+const USUAL_VARIABLES: [&str; 7] =
+    ["HOME", "LANG", "LD_LIBRARY_PATH", "PATH", "PYTHONPATH", "USER", "_"];
 const LISTED_AT_HOME: [&str; 4] = ["", "/.cache", "/.config", "/.local/share"];
 
 /// The checksums of the facts.
@@ -149,6 +153,15 @@ impl Home {
                 self.add("named", &path);
                 self.add("named below", path.components().take(2).collect::<PathBuf>());
                 self.list(&path, &path);
+            }
+        }
+        for name in env::vars_os().filter_map(|it| it.0.into_string().ok()) {
+            let starts = name.match_indices('_').filter(|it| it.0 > 1).map(|it| &name[..=it.0]);
+            if !USUAL_VARIABLES.contains(&&*name)
+                && starts.chain([&*name]).any(|it| texts.contains(it))
+            {
+                self.add("named variable", &name);
+                self.add("named variable", "*");
             }
         }
         let words = BTreeSet::from_iter(texts.iter().filter_map(|it| it.split(' ').next()));

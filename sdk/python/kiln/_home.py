@@ -63,10 +63,15 @@ def keys_of(path: str) -> list[str]:
 def problem_with(kind: str, what: str) -> str | None:
     """Judges a note of `_watch`, a `listing` of a folder, or the `start` of a path, up to its first missing name."""
     match kind:
-        case "variable" if is_fact("variable", what):
+        case "variable" | "package's-variable" if is_fact("variable" if kind == "variable" else "named variable", what):
             return (
                 f"the task read the variable `{what}`, which is set on your machine. Kiln sends no variables, "
                 "so pass its value as an argument, or unset it"
+            )
+        case "variables" if is_fact("named variable", "*"):
+            return (
+                "the task went through `os.environ`, and its code names a variable that is set on your machine. "
+                "Kiln sends no variables, so pass its value as an argument, or unset it"
             )
         case "module" if is_importable(what):
             error = ModuleNotFoundError(name=what)

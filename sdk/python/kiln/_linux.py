@@ -6,6 +6,7 @@ journal/python-on-wasm32.md says what cannot be made so.
 from __future__ import annotations
 
 import array
+import builtins
 import copyreg
 import functools
 import math
@@ -20,10 +21,12 @@ from . import _host, _project
 
 UMASK = 0o022
 HASH_MODULUS = 2**61 - 1
+XX_PRIMES = (11400714785074694791, 14029467366897019727, 2870177450012600261)
 # The C types that have 64 bits on Linux, and those that have here. Both are aligned to eight bytes.
 WIDER = str.maketrans("lLnNP", "qQqQQ")
 
 plain_access, plain_mkdir, plain_open, plain_seed = os.access, os.mkdir, os.open, random.Random.seed
+plain_hash = builtins.hash
 PlainArray: Any = array.array
 
 
@@ -80,13 +83,33 @@ class Array(PlainArray, metaclass=ArrayType):  # type: ignore[misc]
         return PlainArray.__new__(PlainArray if cls is Array else cls, wide, *initial)
 
 
+def wide_hash(it: Any) -> int:
+    """Linux's hash of a number, or of a tuple of numbers. Those of most other things differ from run to run there."""
+    method: object = type(it).__hash__
+    if method is tuple.__hash__:
+        # This is xxHash, as CPython applies it to a tuple.
+        total = XX_PRIMES[2]
+        for part in it:
+            total = (total + wide_hash(part) * XX_PRIMES[1]) % 2**64
+            total = (total << 31 | total >> 33) * XX_PRIMES[0] % 2**64
+        total = (total + (len(it) ^ XX_PRIMES[2] ^ 3527539)) % 2**64
+        return 1546275796 if total == 2**64 - 1 else total - (total >> 63 << 64)
+    if method is int.__hash__ or (method is float.__hash__ and math.isfinite(it)):
+        above, below = it.as_integer_ratio()
+        size: int = abs(above) * pow(below, -1, HASH_MODULUS) % HASH_MODULUS
+        return size if above >= 0 else -2 if size == 1 else -size
+    return plain_hash(it)
+
+
+def hash(it: object, /) -> int:
+    """A `__hash__` method must agree with the hashes that sets and dicts compute in C."""
+    caller = sys._getframe(1).f_code
+    return wide_hash(it) if caller.co_name != "__hash__" and _project.path_of(caller.co_filename) else plain_hash(it)
+
+
 def seed(self: random.Random, a: Any = None, version: int = 2) -> None:
     """A float's seed is its hash, without the sign."""
-    if isinstance(a, float) and not math.isnan(a):
-        above, below = a.as_integer_ratio() if math.isfinite(a) else (int(math.copysign(sys.hash_info.inf, a)), 1)
-        size = abs(above) * pow(below, -1, HASH_MODULUS) % HASH_MODULUS
-        a = (size if above >= 0 else -2 if size == 1 else -size) % 2**64
-    plain_seed(self, a, version)
+    plain_seed(self, wide_hash(a) % 2**64 if isinstance(a, float) else a, version)
 
 
 def attribute_of_sys(name: str) -> int:
@@ -108,5 +131,6 @@ def install() -> None:
     # Pickle would look for the plain type under the name that `Array` has taken.
     copyreg.pickle(PlainArray, lambda it: (Array, (it.typecode, it.tobytes())))
     type.__setattr__(random.Random, "seed", seed)
+    vars(builtins)["hash"] = hash
     del vars(sys)["maxsize"]
     vars(sys)["__getattr__"] = attribute_of_sys

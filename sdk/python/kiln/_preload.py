@@ -18,7 +18,7 @@ from pathlib import Path
 
 from . import _project
 
-PLAIN_PACKAGES = ("kiln", "numpy", "PIL")
+PLAIN_PACKAGES = ("cv2", "kiln", "numpy", "pandas", "PIL", "scipy")
 # Importing these does more than define things.
 NOISY_MODULES = ("antigravity", "this")
 # Pillow's plugins import these when a file is first opened. The plugins themselves change Pillow's tables.

@@ -184,7 +184,7 @@ def is_constant(value: Any) -> bool:
     kind = type(value)
     if kind in (tuple, frozenset):
         return all(is_constant(it) for it in value)
-    if kind is FunctionType and value.__module__ == "_struct":
+    if kind is FunctionType and (value.__module__ == "_struct" or value is hash):
         # `_linux` wraps these.
         return True
     if kind is FunctionType:

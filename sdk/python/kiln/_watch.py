@@ -10,7 +10,7 @@ import io
 import os
 import stat
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from importlib.machinery import FileFinder, ModuleSpec, SourceFileLoader
 from types import FrameType
 
@@ -141,7 +141,21 @@ class Environment(os._Environ):  # type: ignore[type-arg]
         except KeyError:
             if is_users_look(sys._getframe()):
                 note("variable", os.fsdecode(key))
+            elif asker(sys._getframe()).partition(".")[0] not in sys.stdlib_module_names:
+                note("package's-variable", os.fsdecode(key))
             raise
+
+    def __iter__(self) -> Iterator[Any]:
+        if is_users_look(sys._getframe()):
+            note("variables", "")
+        return super().__iter__()
+
+
+def asker(frame: FrameType) -> str:
+    """The module that asked `os` for a variable."""
+    while frame.f_back and frame.f_globals.get("__name__") in ("kiln._watch", "os", "collections.abc"):
+        frame = frame.f_back
+    return str(frame.f_globals.get("__name__"))
 
 
 class Watched:

@@ -24,6 +24,7 @@ def sizes():
         [struct.Struct(it).size for it in ("l", "<l", "bn")],
         pickle.loads(pickle.dumps(numbers[1:])).tobytes().hex(),
         isinstance(numbers[1:], array.array),
+        [str(hash(it)) for it in (2**40, -1, True, 2**70, -0.1, (), (3, (-4, 0.5)))],
         [random.Random(it).randrange(1000) for it in seeds],
     ]
 

@@ -249,6 +249,8 @@ fn both_kinds_of_task_follow_sys_path_and_fail_if_they_miss_what_this_machine_ha
         };
         for (it, name) in [
             ("os.getenv('QUALITY')", "`QUALITY`"),
+            ("eval('__import__(\"os\").getenv(it)', {'it': 'QUALITY'})", "`QUALITY`"),
+            ("dict(os.environ).get('QUALITY')", "went through `os.environ`"),
             ("os.path.exists(STUDIO + '/local_settings.py')", "local_settings.py"),
             ("open('/etc/' + 'group').read()", "/etc/group"),
             ("has('local_settings')", "'local_settings'"),
@@ -258,8 +260,7 @@ fn both_kinds_of_task_follow_sys_path_and_fail_if_they_miss_what_this_machine_ha
         ] {
             assert_says(&look(it).fails("error"), &[name]);
         }
-        let absent =
-            "[limits.SIDE, os.getenv('UNSET'), os.path.exists(STUDIO + '/none'), has('nopy')]";
+        let absent = "[limits.SIDE, os.getenv('UNSET'), os.path.exists(STUDIO + '/none'), has('nopy')] + [] * len({**os.environ})";
         assert_eq!(look(absent).ok()["result"], json!([2, null, false, false]));
     }
 }
@@ -303,9 +304,9 @@ fn an_async_task_misses_what_a_skipped_package_with_native_code_does_to_the_stan
 
 /// An open bug too.
 #[test]
-fn a_task_takes_a_variable_for_unset_if_it_asks_a_copy_of_the_environment() {
+fn a_task_takes_a_variable_for_unset_if_only_a_package_knows_its_name() {
     let cluster = start("--nodes 1");
-    let source = "import os, kiln\n@kiln.task\nasync def f(): return os.environ.copy().get('QUALITY', 'low')";
+    let source = "import os, kiln\n@kiln.task\nasync def f(): return eval('os.getenv(name, \"low\")', {'os': os, 'name': 'quality'.upper()})";
     let script = cluster.write("job.py", source);
     prepare(&script);
     let mut command = cluster.command(&["run", &script, "f", "--json"]);
