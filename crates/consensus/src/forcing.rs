@@ -165,7 +165,7 @@ impl RecoveryPlan {
     async fn has_leader(&self, network: &Network) -> bool {
         let EnterGeneration { shard, lineage, .. } = &self.request.generation;
         // No replica has this id, and only a leader that a quorum has just confirmed says so.
-        let probe = &Probe { shard: *shard, asker: Some(0), from: None };
+        let probe = &Probe { asker: Some(0), ..Probe::anonymous(*shard) };
         let ask =
             |it: &ReplicaPlace| crate::peers::call(network, it.address, probe, QUORUM_TIMEOUT);
         let mut replies = join_all(self.kept.iter().map(ask)).await.into_iter().flatten();

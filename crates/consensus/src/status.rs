@@ -59,6 +59,12 @@ impl ReplicaStatus {
     pub fn awaits_answer(&self) -> bool {
         self.trouble.as_ref().is_some_and(|it| it.starts_with(crate::recovery::MUST_HEAR))
     }
+
+    /// Whether it has restarted, and its peers are too few to vouch for it, since one has lost its replica.
+    /// Unless later members turn up, the shard needs a forced recovery.
+    pub fn misses_lost_replica(&self) -> bool {
+        self.trouble.as_ref().is_some_and(|it| it.starts_with(crate::recovery::MISSES_LOST))
+    }
 }
 
 /// What a replica is doing.

@@ -214,7 +214,7 @@ pub async fn run(
         trial.load.wind_down();
         repair(&trial).await
     };
-    let outcome = outcome.await;
+    let outcome = trial.cluster.forcing_beside(victim, outcome).await;
     if outcome.is_err() {
         _ = within_patience("the catalog", trial.note_shortage()).await;
     }

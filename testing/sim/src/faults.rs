@@ -101,7 +101,7 @@ pub(crate) struct Faults {
     repairs: Vec<(Duration, Machine)>,
     backups: Vec<Vec<MemoryImage>>,
     /// The machine whose disk is bad, until every shard is healthy again.
-    corrupted: Option<Machine>,
+    pub corrupted: Option<Machine>,
     /// The machine whose node has moved, and the address that it left.
     pub moved: Option<(Machine, SocketAddr)>,
     blackout: Option<Duration>,

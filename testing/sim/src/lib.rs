@@ -106,8 +106,11 @@ fn run_under_faults<F: Future<Output = ()> + Send + 'static>(
         cluster.step();
     }
     cluster.heal();
-    if let Some((machine, old_address)) = faults.moved {
-        operator::finish_move(&mut cluster, machine, old_address)?;
+    if let Some(bad_disk) = faults.corrupted {
+        let present = cluster.nodes.iter().filter(|it| it.is_used).map(|it| it.machine);
+        let (present, old_address) = (Vec::from_iter(present), faults.moved.map(|it| it.1));
+        let limits = (WAIT_LIMIT, TOTAL_WAIT_LIMIT);
+        operator::finish_replacement(&mut cluster, &present, (bad_disk, old_address), limits)?;
     }
     let (mut backlog, counting) = (Backlog::default(), cluster.start_client(client::count_waiting));
     cluster.run_within(BACKLOG_WAIT_LIMIT, "promise 5: every job finishes", |cluster| {

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use futures::FutureExt;
-use kiln_consensus::{OperatorError, RecoveryPlan, plan_recovery};
+use kiln_consensus::{OperatorError, RecoveryPlan, ReplicaStatus, plan_recovery};
 use kiln_protocol::{DrainNode, DrainStep};
 use kiln_types::{NodeId, ShardId};
 use tokio::task::JoinHandle;
@@ -129,27 +129,34 @@ pub(crate) fn force(
     Ok(kept)
 }
 
-/// Forces each shard whose replicas restarted before the one on `moved` had been replaced, and so wait
-/// for an answer from its old address. That must lose nothing, though a torn write may bring a warning.
-pub(crate) fn finish_move(
+/// Forces each shard whose replicas restarted before the one on `bad_disk` had been replaced, and so say
+/// that it is lost, or wait for an answer from its `old_address`. That must lose nothing, though a torn
+/// write may bring a warning. `limits` are those of [`SimCluster::wait`].
+pub(crate) fn finish_replacement(
     cluster: &mut SimCluster,
-    moved: Machine,
-    old_address: SocketAddr,
+    present: &[Machine],
+    (bad_disk, old_address): (Machine, Option<SocketAddr>),
+    limits: (Duration, Duration),
 ) -> Result<(), String> {
-    let present = Vec::from_iter(cluster.nodes.iter().filter(|it| it.is_used).map(|it| it.machine));
+    let names = |it: &ReplicaStatus, address: SocketAddr| {
+        it.trouble.as_ref().is_some_and(|it| it.contains(&address.to_string()))
+    };
     for shard in ShardId::all(cluster.shape.shard_count) {
         let is_stuck = |cluster: &SimCluster| {
-            let mut replicas = cluster.nodes.iter().flat_map(|it| it.replicas());
-            replicas.any(|it| {
-                it.shard == shard
-                    && it.trouble.is_some_and(|it| it.contains(&old_address.to_string()))
+            let replicas = cluster.nodes.iter().flat_map(|it| it.replicas());
+            replicas.filter(|it| it.shard == shard).any(|it| {
+                old_address.is_some_and(|address| names(&it, address))
+                    || it.misses_lost_replica() && names(&it, cluster.nodes[bad_disk].address())
             })
         };
         let is_decided = |it: &SimCluster| it.leader_of(shard).is_some() || is_stuck(it);
-        cluster.run_until("the shard leads, or waits for the old address", is_decided)?;
+        cluster.wait(limits, "the shard leads, or waits for the bad disk's replica", is_decided)?;
         if is_stuck(cluster) {
             cluster.run_for(RESTART_TIME);
-            force(cluster, shard, (&present, Some(moved)), OnRisk::KnowBetter)?;
+        }
+        if is_stuck(cluster) {
+            cluster.history.count("forcings beside a lost replica");
+            force(cluster, shard, (present, Some(bad_disk)), OnRisk::KnowBetter)?;
         }
     }
     Ok(())

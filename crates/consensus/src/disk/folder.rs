@@ -223,7 +223,7 @@ impl DiskFile for FolderFile {
     async fn write(&mut self, offset: u64, data: Bytes, seal: Bytes) -> io::Result<()> {
         let named = self.file.clone().ok_or(ErrorKind::NotFound)?;
         let end = offset + data.len() as u64;
-        let pads = end + seal.len() as u64 > self.length_bytes && data.len() < PADDING_BYTES / 4;
+        let pads = end > self.length_bytes && data.len() < PADDING_BYTES / 4;
         if pads {
             self.length_bytes = end + PADDING_BYTES as u64;
         }
@@ -236,7 +236,7 @@ impl DiskFile for FolderFile {
                 pages.try_for_each(|at| file.write_all_at(&[0; PAGE_BYTES], at))?;
             }
             file.sync_data()?;
-            file.write_all_at(&seal, end)?;
+            file.write_all_at(&seal, end - seal.len() as u64)?;
             named.check_name()
         })
         .await

@@ -186,7 +186,7 @@ impl DiskFile for MemoryFile {
     async fn write(&mut self, offset: u64, data: Bytes, seal: Bytes) -> io::Result<()> {
         let end = offset as usize + data.len();
         let length = self.change(|file| file.cached.len())?;
-        let growth_bytes = (end + seal.len()).saturating_sub(length) as u64;
+        let growth_bytes = end.saturating_sub(length) as u64;
         if self.disk.space().await.is_some_and(|space| growth_bytes > space.free_bytes) {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -196,6 +196,6 @@ impl DiskFile for MemoryFile {
         }
         self.change(|file| file.write(offset as usize, data))?;
         self.sync().await?;
-        self.change(|file| file.write(end, seal))
+        self.change(|file| file.write(end - seal.len(), seal))
     }
 }

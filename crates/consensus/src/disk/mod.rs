@@ -60,6 +60,6 @@ pub struct NewFile {
 /// A file that is open for writing. It may be padded with zeros past the last write.
 #[async_trait]
 pub trait DiskFile: Send {
-    /// Writes `data` at `offset` and fsyncs. Only then writes `seal` after it, with no fsync.
+    /// Writes `data` at `offset` and fsyncs. Only then writes `seal` over its last bytes, with no fsync.
     async fn write(&mut self, offset: u64, data: Bytes, seal: Bytes) -> io::Result<()>;
 }

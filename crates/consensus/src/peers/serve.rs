@@ -1,6 +1,6 @@
 //! The receiving side of every message.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
 use futures::{StreamExt, future::join_all, stream};
 use kiln_net::{Call, Peer, Receiver, Role, Router, Sender};
@@ -35,7 +35,8 @@ impl<C: LogCommand> Replicas<C> {
         let this = self.clone();
         router.on_call(move |peer, probe: Probe| {
             let from = probe.from.filter(|member| is_sender(&peer, member));
-            this.clone().on_probe(Probe { from, ..probe })
+            let commit = probe.commit.filter(|_| peer.role == Role::Node);
+            this.clone().on_probe(Probe { from, commit, ..probe })
         });
         self.route(router, Self::on_initialize);
         let this = self.clone();
@@ -120,7 +121,8 @@ impl<C: LogCommand> Replicas<C> {
             self.handle(append.envelope.shard)?.borrow(&running, append.request);
             return None;
         }
-        running.raft.append_entries(append.request).await.ok().map(Appended::from)
+        let request = Some(append.request).filter(|it| !running.is_from_fork(it))?;
+        running.raft.append_entries(request).await.ok().map(Appended::from)
     }
 
     async fn on_appends(
@@ -134,7 +136,10 @@ impl<C: LogCommand> Replicas<C> {
         let rest =
             stream::unfold(appends, async |mut appends| Some((appends.recv().await?, appends)));
         let requests = stream::iter([first]).chain(rest).map(|append| append.request);
-        let mut results = std::pin::pin!(running.raft.stream_append(requests));
+        let replica = Arc::downgrade(&running);
+        let is_sound =
+            move |it: &_| ready(replica.upgrade().is_some_and(|to| !to.is_from_fork(it)));
+        let mut results = std::pin::pin!(running.raft.stream_append(requests.take_while(is_sound)));
         drop(running);
         loop {
             answers.send(&results.next().await?.ok()?.into()).ok()?;
@@ -165,6 +170,7 @@ impl<C: LogCommand> Replicas<C> {
         // knows of. After a restart that drops later commits too, so cut it only at the conflict.
         let (vote, prev_log_id) = (snapshot_id.vote, meta.last_log_id);
         let cut = AppendEntriesRequest { vote, prev_log_id, entries: vec![], leader_commit: None };
+        let cut = Some(cut).filter(|it| !running.is_from_fork(it))?;
         _ = running.raft.append_entries(cut).await.ok()?;
         let image = SnapshotImage { meta: meta.clone(), next_batch_id, state: state.into() };
         let snapshot = Snapshot { meta, snapshot: image };
@@ -183,7 +189,9 @@ impl<C: LogCommand> Replicas<C> {
         };
         let Some(handle) = self.handle(probe.shard) else { return reply };
         probe.from.iter().for_each(|member| handle.heard_from(member));
-        if let Some((id, running)) = probe.asker.zip(handle.running()) {
+        if let Some((id, running)) = probe.asker.zip(handle.running())
+            && running.check_history(probe.commit, probe.from.map(|it| it.address)).await
+        {
             reply.removal = running.confirm_removal(id).await;
         }
         // The note is read last, since it is written before a replica is erased.

@@ -166,11 +166,20 @@ pub(crate) struct Probe {
     pub asker: Option<ReplicaId>,
     /// The sender, if that is a replica which may lead the node to the shard's present members.
     pub from: Option<RaftMember>,
+    /// The asker's latest commit, which a leader must have before it says that the asker is removed.
+    pub commit: Option<KnownCommit>,
+}
+
+/// An entry that has committed, in the generation with this [key](Lineage::key).
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct KnownCommit {
+    pub lineage: u64,
+    pub entry: LogId,
 }
 
 impl Probe {
     pub fn anonymous(shard: ShardId) -> Self {
-        Self { shard, asker: None, from: None }
+        Self { shard, asker: None, from: None, commit: None }
     }
 }
 
@@ -238,6 +247,8 @@ pub(crate) struct ReplicaProgress {
     pub vote: Option<Vote>,
     /// The end of its log, fsynced or not.
     pub last: Option<LogId>,
+    /// The latest entry that it knows to have committed.
+    pub committed: Option<LogId>,
     /// The newest membership in its log.
     pub members: Membership,
     /// Whether it leads, or has just heard from a leader.
@@ -254,6 +265,10 @@ impl ReplicaProgress {
     /// The latest term that it has heard of.
     pub fn term(&self) -> u64 {
         self.vote.map_or(0, |vote| vote.leader_id.term)
+    }
+
+    pub fn known_commit(&self) -> Option<KnownCommit> {
+        Some(KnownCommit { lineage: self.lineage.key(), entry: self.committed? })
     }
 
     /// Whether its generation went on after `lineage` had left it behind. Every forcing since counts,

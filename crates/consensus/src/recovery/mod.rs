@@ -23,12 +23,12 @@ use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use kiln_net::NetError;
 use kiln_types::NodeId;
 
-use self::rule::{Answer, ROUNDS, are_most_lost, has_nobody_to_ask, missing_answer};
+use self::rule::{Answer, ROUNDS, has_nobody_to_ask, lost_witness, missing_answer};
 use crate::{
     lineage::{Lineage, MembersNote},
     peers::{
         self, CallError, PROBE_TIMEOUT, ask_around,
-        wire::{DiskState, Probe, ReplicaProgress},
+        wire::{DiskState, KnownCommit, Probe, ReplicaProgress},
     },
     raft::{LogId, Membership, RaftMember, ReplicaId, Vote, is_voter},
     replica::ReplicaHandle,
@@ -52,6 +52,7 @@ impl Floor {
 }
 
 pub(crate) const MUST_HEAR: &str = "it must hear from the replica at";
+pub(crate) const MISSES_LOST: &str = "it cannot be sure that its own disk is not old, without";
 
 /// Why a round of answers does not give a floor.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -60,8 +61,8 @@ pub(crate) enum NoFloor {
     NoMembers,
     #[error("{MUST_HEAR} {0} to be sure that its own disk is not old")]
     Silent(SocketAddr),
-    #[error("most of the shard's replicas have lost their disks")]
-    MostLost,
+    #[error("{MISSES_LOST} the replica that is lost at {0}")]
+    Lost(SocketAddr),
     #[error("it has been its shard's only voter since a forced recovery, so it has nobody to ask")]
     Alone,
 }
@@ -96,7 +97,8 @@ impl ProbeRound {
         enough: impl Fn(&Self) -> bool,
     ) -> Self {
         let me = &handle.peers.me;
-        let probe = &Probe { shard: handle.shard(), asker: Some(own.id), from: Some(me.clone()) };
+        let (asker, from, commit) = (Some(own.id), Some(me.clone()), own.known_commit());
+        let probe = &Probe { shard: handle.shard(), asker, from, commit };
         let mut round = Self::default();
         let mut unasked = round.add(own, place(me), DiskState::Replica(own.clone()), handle.note());
         unasked.extend(contacts.iter().chain(&handle.last_caller()).map(place));
@@ -181,9 +183,8 @@ impl ProbeRound {
         self.replicas().map(floor).fold(noted, Floor::max)
     }
 
-    /// The highest term and log end among the answers, provided that enough voters have answered. A
-    /// node that has lost its replica counts as having answered, since that is the one disk failure
-    /// that the rule tolerates.
+    /// The highest term and log end among the answers, provided that enough voters have answered, and
+    /// enough of those still have their replicas.
     pub fn floor(&self, own: &ReplicaProgress) -> Result<Floor, NoFloor> {
         let newest = self.replicas().max_by_key(|it| it.last).unwrap_or(own);
         let note = self.note.as_ref().filter(|it| it.committed > newest.last);
@@ -197,11 +198,14 @@ impl ProbeRound {
         let (sets, learners) =
             (members.get_joint_config(), members.non_write_voter_ids().collect());
         let answer = |id| self.answer(members, id);
+        let address = |id| members.get_node(&id).map(|it| it.address).ok_or(NoFloor::NoMembers);
         if let Some(id) = missing_answer(sets, &learners, self.is_led(), answer) {
-            let member = members.get_node(&id);
-            return Err(member.map_or(NoFloor::NoMembers, |it| NoFloor::Silent(it.address)));
+            return Err(NoFloor::Silent(address(id)?));
         }
-        if are_most_lost(sets, answer) { Err(NoFloor::MostLost) } else { Ok(self.furthest()) }
+        match lost_witness(sets, answer) {
+            Some(id) => Err(NoFloor::Lost(address(id)?)),
+            None => Ok(self.furthest()),
+        }
     }
 
     /// Whether the round would give a floor if `node` had been silent.
@@ -244,8 +248,9 @@ pub(crate) async fn confirm_unwanted(
     handle: &ReplicaHandle,
     known: &[RaftMember],
     lineage: Option<&Lineage>,
+    commit: Option<KnownCommit>,
 ) -> Option<MembersNote> {
-    let probe = Probe { shard: handle.shard(), asker: Some(0), from: None };
+    let probe = Probe { asker: Some(0), commit, ..Probe::anonymous(handle.shard()) };
     let known = known.iter().chain(&handle.last_caller()).map(|it| it.address).collect::<Vec<_>>();
     let replies =
         ask_around(&handle.peers.network, &probe, [known, handle.config.contacts.clone()].concat());

@@ -107,14 +107,19 @@ pub(crate) fn must_resign<Id>(sets: &[BTreeSet<Id>]) -> bool {
     matches!(sets, [old, new] if may_be_silent(old.len()) != may_be_silent(new.len()))
 }
 
-/// Whether the voters that are not lost are too few for a majority.
-pub(crate) fn are_most_lost<Id: Copy>(
+/// A lost voter that keeps a round from giving a floor, if there is one.
+///
+/// A voter that has been replaced may be wiped, and then looks just like one whose disk has failed. So
+/// its answer does not show that `sets` are still the voters. A majority of them knows of any later ones.
+/// That majority may include the asker, whose disk may be old, so the lost must not be all the rest of it.
+pub(crate) fn lost_witness<Id: Copy>(
     sets: &[BTreeSet<Id>],
     answer: impl Fn(Id) -> Answer,
-) -> bool {
-    let lost =
-        |voters: &BTreeSet<Id>| voters.iter().filter(|&&id| answer(id) == Answer::Lost).count();
-    sets.iter().any(|voters| 2 * lost(voters) >= voters.len())
+) -> Option<Id> {
+    sets.iter().find_map(|voters| {
+        let tolerated = (voters.len() / 2).saturating_sub(1);
+        voters.iter().copied().filter(|&id| answer(id) == Answer::Lost).nth(tolerated)
+    })
 }
 
 /// Whether a leader may append the joint membership of `old` and `new`. Once it has, the change is

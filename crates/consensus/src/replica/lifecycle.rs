@@ -22,7 +22,7 @@ use crate::{
     lineage::{Lineage, MembersNote},
     peers::{
         client::PeerClients,
-        wire::{CreateReplica, DiskState, ForceReplica, ForcingStep, ReplicaProgress},
+        wire::{CreateReplica, DiskState, ForceReplica, ForcingStep, KnownCommit, ReplicaProgress},
     },
     raft::{LogId, RaftMember, ReplicaId},
     recovery::{
@@ -53,6 +53,8 @@ enum LifecycleStep {
     Erase(MembersNote),
     Stop,
     Fail(String),
+    /// Like a failure, but the replica does not start again by itself.
+    Halt(String, Box<ReplicaProgress>),
 }
 
 /// What the node has of the shard, which a new replica would erase.
@@ -104,6 +106,7 @@ impl<C: LogCommand> Lifecycle<C> {
                     )
                 }
                 LifecycleStep::Fail(reason) => self.fail(reason).await,
+                LifecycleStep::Halt(reason, own) => self.halt(reason, &own).await,
             };
         }
     }
@@ -125,6 +128,13 @@ impl<C: LogCommand> Lifecycle<C> {
             lend(handle, own, &log).await;
         }
         LifecycleStep::Load
+    }
+
+    async fn halt(&mut self, reason: String, own: &ReplicaProgress) -> LifecycleStep {
+        let handle = &self.handle;
+        tracing::error!(shard = %handle.shard(), "a replica cannot run: {reason}");
+        handle.enter(ReplicaPhase::Failed(reason, DiskState::Replica(own.clone())));
+        await_request(handle, &mut self.requests, Occupant::Replica(own.id, &own.lineage)).await
     }
 
     async fn borrow(&self, loan: Loan) -> Result<(), ReplicaLoadError> {
@@ -155,7 +165,7 @@ impl<C: LogCommand> Lifecycle<C> {
                 let identity = self.handle.files.identity().await;
                 let lineage = identity.as_ref().map(ReplicaIdentity::lineage);
                 let contacts = identity.map(|it| it.contacts).unwrap_or_default();
-                self.await_leader(&contacts, lineage.as_ref()).await
+                self.await_leader(&contacts, lineage.as_ref(), None).await
             }
             Err(error) => LifecycleStep::Fail(error.to_string()),
         }
@@ -190,12 +200,13 @@ impl<C: LogCommand> Lifecycle<C> {
         &mut self,
         contacts: &[RaftMember],
         lineage: Option<&Lineage>,
+        commit: Option<KnownCommit>,
     ) -> LifecycleStep {
         let (handle, occupant) =
             (&self.handle, lineage.map_or(Occupant::Nothing, Occupant::Shelved));
         let unwanted = async {
             loop {
-                match confirm_unwanted(handle, contacts, lineage).await {
+                match confirm_unwanted(handle, contacts, lineage, commit).await {
                     Some(note) => return note,
                     None => sleep(FAILURE_PAUSE).await,
                 }
@@ -224,16 +235,14 @@ impl<C: LogCommand> Lifecycle<C> {
         let (own, contacts) = (progress(&saved), saved.log.identity.contacts.clone());
         let (handle, occupant) = (self.handle.clone(), Occupant::Replica(own.id, &own.lineage));
         if let Err(reason) = handle.config.check_shard_count(saved.log.identity.shard.shard_count) {
-            tracing::error!(shard = %handle.shard(), "a replica cannot run: {reason}");
-            handle.enter(ReplicaPhase::Failed(reason, DiskState::Replica(own.clone())));
-            return await_request(&handle, &mut self.requests, occupant).await;
+            return LifecycleStep::Halt(reason, own.into());
         }
         if let Some(reason) = self.reason_to_shelve(&own) {
             drop(saved);
             tracing::warn!(shard = %handle.shard(), "a replica waits to be replaced: {reason}");
             handle.enter(ReplicaPhase::Shelved(reason, own.clone()));
             let members = Vec::from_iter(own.members.nodes().map(|(_, it)| it.clone()));
-            return self.await_leader(&members, Some(&own.lineage)).await;
+            return self.await_leader(&members, Some(&own.lineage), own.known_commit()).await;
         }
         handle.enter(ReplicaPhase::Recovering { progress: own.clone(), reason: None });
         let remembered =
@@ -363,6 +372,9 @@ impl<C: LogCommand> Lifecycle<C> {
         let step = tokio::select! {
             biased;
             reason = running.failure() => LifecycleStep::Fail(reason),
+            reason = running.fork.wait() => {
+                LifecycleStep::Halt(reason.clone(), running.last_progress().into())
+            }
             step = await_request(handle, &mut self.requests, occupant) => step,
             () = handle.until_superseded(&running.lineage) => LifecycleStep::Load,
             () = watchdog::until_stalled_in_change(&running) => LifecycleStep::Load,
@@ -404,6 +416,7 @@ fn progress(saved: &SavedReplica) -> ReplicaProgress {
         lineage: saved.log.identity.lineage(),
         vote: saved.log.vote,
         last: saved.last(),
+        committed: saved.log.committed,
         members: saved.members(),
         planned_count: saved.log.identity.planned_count,
         has_gap: saved.has_gap(),
@@ -471,7 +484,9 @@ async fn find_floor(
             FloorSearch::Floor(floor) => return Ok(floor),
             FloorSearch::Removed(note) => return Err(note),
             FloorSearch::Incomplete(reason) => match (reason, remembered) {
-                (NoFloor::Silent(_) | NoFloor::Alone, Some(floor)) => return Ok(floor),
+                (NoFloor::Silent(_) | NoFloor::Lost(_) | NoFloor::Alone, Some(floor)) => {
+                    return Ok(floor);
+                }
                 _ => handle.note_wait(reason.to_string()),
             },
         }

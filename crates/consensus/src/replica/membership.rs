@@ -29,7 +29,7 @@ use crate::{
     config::{HEARTBEAT, QUORUM_TIMEOUT, STUCK_AFTER},
     peers::{
         self,
-        wire::{CreateReplica, Probe, ProbeReply},
+        wire::{CreateReplica, Probe, ProbeReply, ReplicaProgress},
     },
     raft::{LogId, Membership, RaftMember, ReplicaId, Types},
     recovery::rule::{is_provisional, may_begin_change, may_finish_change},
@@ -268,6 +268,10 @@ impl MembershipKeeper<'_> {
     async fn create(&self, members: &Membership, host: &RaftMember) -> Result<ReplicaId, String> {
         let running = self.running;
         let held = self.probe(host).await?.state_in(&running.lineage);
+        let commit = held.log().and_then(ReplicaProgress::known_commit);
+        if !running.check_history(commit, Some(host.address)).await {
+            return Err(format!("{} has commits that this replica lacks", host.address));
+        }
         let replaces = held.progress().map(|progress| progress.id);
         let note = running.confirm_removal_locked(replaces).await;
         let note =

@@ -11,6 +11,7 @@ mod compaction;
 mod event_sender;
 mod farm;
 pub(crate) mod fitness;
+mod fork;
 mod handle;
 pub(crate) mod leadership;
 mod lifecycle;

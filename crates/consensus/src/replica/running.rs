@@ -11,7 +11,10 @@ use kiln_net::Network;
 use kiln_types::{NodeId, ShardIdentity};
 use openraft::{Instant as _, ReadPolicy, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::{Notify, SetOnce},
+    time::sleep,
+};
 
 use super::{fitness::HandOvers, placement::SizeRange, state_machine::Raft};
 use crate::{
@@ -48,8 +51,13 @@ pub(crate) struct RunningReplica {
     /// Whether it has found itself unfit to lead, and lets the others elect one of themselves.
     pub abstains: AtomicBool,
     pub hand_overs: Mutex<HandOvers>,
-    /// The rack or machine that has most of the voters, while this leader holds commands back for that.
+    /// The rack or machine that has most of the voters, and any reason why it must, while this leader
+    /// holds commands back for that.
     pub majority_holder: Mutex<Option<String>>,
+    /// Why it must stop for good, once it has found that its shard's history has [forked](super::fork).
+    pub(super) fork: SetOnce<String>,
+    /// The term of the latest leader whose log contradicts this replica's commits.
+    pub(super) forked_term: Mutex<Option<u64>>,
     /// See [`ReplicaIdentity::owed`].
     owed: Option<LogId>,
     /// See [`rule::Floor::log`]. It is cleared once it has been reached.
@@ -82,6 +90,8 @@ impl RunningReplica {
             abstains: AtomicBool::new(false),
             hand_overs: Mutex::default(),
             majority_holder: Mutex::default(),
+            fork: SetOnce::new(),
+            forked_term: Mutex::default(),
             floor: Mutex::new(floor),
         }
     }
@@ -178,7 +188,8 @@ impl RunningReplica {
     /// Asks Raft itself, since its metrics may lag behind what it has sent.
     pub async fn progress(&self) -> Option<ReplicaProgress> {
         let (id, lineage) = (self.id(), self.lineage.clone());
-        let (planned_count, owed) = (self.planned_count, self.owed);
+        let (planned_count, owed, committed) =
+            (self.planned_count, self.owed, self.log.committed());
         let (floor, silence) = (*self.floor.lock(), self.silence().unwrap_or(Duration::MAX));
         let is_held = self.majority_holder.lock().is_some();
         let progress = self.raft.with_raft_state(move |state| {
@@ -190,6 +201,7 @@ impl RunningReplica {
                 planned_count,
                 vote: Some(*state.vote_ref()),
                 last,
+                committed,
                 members: state.membership_state.effective().membership().clone(),
                 led: leads || silence < HEARTBEAT * 3 / 2,
                 has_quorum: leads && silence < QUORUM_TIMEOUT && !is_held,
@@ -206,7 +218,16 @@ impl RunningReplica {
         let (snapshot, members) = self.metric(|it| (it.snapshot, it.membership_config.clone()));
         let (last, members) = (self.log.last_durable().max(snapshot), members.membership().clone());
         let (id, lineage, vote) = (self.id(), self.lineage.clone(), self.log.vote());
-        ReplicaProgress { id, lineage, vote, last, members, ..ReplicaProgress::default() }
+        let committed = self.log.committed();
+        ReplicaProgress {
+            id,
+            lineage,
+            vote,
+            last,
+            committed,
+            members,
+            ..ReplicaProgress::default()
+        }
     }
 
     /// The term in which a quorum, asked now, says that this replica leads.

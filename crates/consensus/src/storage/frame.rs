@@ -29,6 +29,11 @@ pub(super) fn encode(salt: u64, offset: usize, payload: &[u8]) -> io::Result<Byt
     Ok([&head(salt, offset, length, crc32fast::hash(payload)), payload].concat().into())
 }
 
+/// Says that a file ends at `offset`. It is as long as an empty frame, but is never taken for one.
+pub(super) fn end_mark(salt: u64, offset: usize) -> [u8; HEAD_BYTES] {
+    head(salt, offset, 0, 0).map(|byte| !byte)
+}
+
 /// The length and checksum in the head at `offset`, if there is a sound one.
 fn decode_head(salt: u64, offset: usize, file: &[u8]) -> Option<(usize, u32)> {
     let found = file.get(offset..)?.first_chunk::<HEAD_BYTES>()?;

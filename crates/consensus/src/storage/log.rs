@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot},
     task::JoinHandle,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use super::{
@@ -34,6 +34,9 @@ use crate::{
 const SLOW_BYTES_PER_S: usize = 10 << 20;
 
 const FREE_BATCH_EVERY: Duration = Duration::from_millis(20);
+
+/// A commit is recorded with the next write, so that it costs no fsync, or else after this long.
+const RECORD_COMMIT_AFTER: Duration = Duration::from_secs(1);
 
 type Waiter = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -104,6 +107,22 @@ impl RaftLog {
         self.0.state.lock().contents.vote
     }
 
+    /// See [`LogContents::committed`].
+    pub fn committed(&self) -> Option<LogId> {
+        self.0.state.lock().contents.committed
+    }
+
+    /// See [`LogContents::has_commit`].
+    pub fn has_commit(&self, id: LogId) -> bool {
+        self.0.state.lock().contents.has_commit(id)
+    }
+
+    /// Whether it [contradicts](LogContents::contradicts) any of `ids`.
+    pub fn contradicts(&self, mut ids: impl Iterator<Item = LogId>) -> bool {
+        let contents = &self.0.state.lock().contents;
+        ids.any(|id| contents.contradicts(id))
+    }
+
     /// The highest index that can be purged while keeping about `kept_bytes` of the log up to
     /// `index`.
     pub fn index_behind(&self, index: u64, kept_bytes: u64) -> Option<u64> {
@@ -117,15 +136,20 @@ impl RaftLog {
     }
 
     async fn write(self, files: ReplicaFiles, mut file: LogFile) -> io::Result<()> {
+        let mut recorded = self.committed();
         loop {
-            self.0.wake_writer.notified().await;
+            _ = timeout(RECORD_COMMIT_AFTER, self.0.wake_writer.notified()).await;
             let (records, waiters, whole, last, closed) = {
                 let state = &mut *self.0.state.lock();
                 let whole = std::mem::take(&mut state.rewrite).then(|| state.contents.clone());
                 if whole.is_some() {
                     (state.durable_bytes, state.rewrite_count) = (0, state.rewrite_count + 1);
                 }
-                let records = std::mem::take(&mut state.records);
+                let mut records = std::mem::take(&mut state.records);
+                if let Some(id) = state.contents.committed.filter(|&it| Some(it) > recorded) {
+                    LogRecord::Commit(id).encode(&mut records)?;
+                    recorded = Some(id);
+                }
                 let waiters = std::mem::take(&mut state.waiters);
                 (records, waiters, whole, state.contents.last(), state.closed)
             };
@@ -205,8 +229,9 @@ impl RaftLog {
         }
         for record in records {
             state.rewrite |= matches!(record, LogRecord::Purge(_));
+            let before_bytes = state.records.len();
             record.encode(&mut state.records)?;
-            state.contents.apply(record)?;
+            state.contents.apply(record).inspect_err(|_| state.records.truncate(before_bytes))?;
         }
         state.waiters.extend(waiter);
         self.0.wake_writer.notify_one();
@@ -310,6 +335,12 @@ impl RaftLogStorage<Types> for RaftLog {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.save([LogRecord::Vote(*vote)]).await
+    }
+
+    /// Raft is never given this back, since a restarted replica applies nothing until it has a leader.
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        let contents = &mut self.0.state.lock().contents;
+        committed.map_or(Ok(()), |id| contents.apply(LogRecord::Commit(id)))
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>

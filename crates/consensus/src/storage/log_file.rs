@@ -7,6 +7,9 @@
 //! A power loss can take the seal, and damage to the last frame then looks like a torn write. The
 //! replica gets that frame back from the others, as it would after any loss of its disk's latest
 //! writes. A shard's only replica has nobody to ask, so it fsyncs the seal too.
+//!
+//! Each frame is fsynced with an *end mark* where its seal will be. So a log that ends in neither has
+//! lost a write, even if that has turned to zeros, and a forced recovery does not count on it.
 
 use std::{borrow::Cow, collections::VecDeque, io};
 
@@ -25,6 +28,9 @@ use crate::{
 
 /// No real log gets this far, and Raft panics if an index overflows.
 pub(super) const MAX_INDEX: u64 = u64::MAX / 2;
+
+/// The first file format whose frames have end marks.
+const MARKED_VERSION: u32 = 9;
 
 /// With the largest entry and a batch, this still fits in a message.
 const PARTED_BYTES: usize = 3 * BATCH_BYTES;
@@ -91,6 +97,8 @@ pub(super) enum LogRecord<'a> {
     Truncate(u64),
     /// Drops the entries up to and including this one.
     Purge(LogId),
+    /// The entries up to and including this one have committed.
+    Commit(LogId),
 }
 
 impl LogRecord<'_> {
@@ -105,12 +113,14 @@ pub(crate) struct LogContents {
     pub identity: ReplicaIdentity,
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
+    /// The latest entry that it knows to have committed.
+    pub committed: Option<LogId>,
     pub entries: VecDeque<RaftEntry>,
 }
 
 impl LogContents {
     pub fn new(identity: ReplicaIdentity) -> Self {
-        Self { identity, vote: None, purged: None, entries: VecDeque::new() }
+        Self { identity, vote: None, purged: None, committed: None, entries: VecDeque::new() }
     }
 
     pub fn last(&self) -> Option<LogId> {
@@ -126,6 +136,17 @@ impl LogContents {
     pub(super) fn holds(&self, id: LogId) -> bool {
         let entry = self.entries.get(self.count_before(id.index));
         self.purged == Some(id) || entry.is_some_and(|entry| entry.log_id == id)
+    }
+
+    /// Whether it has the committed entry `id`, as far as it can tell of one that has been purged.
+    pub(super) fn has_commit(&self, id: LogId) -> bool {
+        self.holds(id) || self.purged.is_some_and(|it| id.index < it.index && id < it)
+    }
+
+    /// Whether an entry that has committed, and that it still has, is in the place of `id`.
+    pub(super) fn contradicts(&self, id: LogId) -> bool {
+        let committed = self.purged.next_index()..self.committed.next_index();
+        committed.contains(&id.index) && !self.holds(id)
     }
 
     /// A batch of the entries that come after `last`, the end of another log, and the id before them. If
@@ -165,6 +186,10 @@ impl LogContents {
                 return Err(index_too_high());
             }
             LogRecord::Purge(id) if id.index > MAX_INDEX => return Err(index_too_high()),
+            LogRecord::Truncate(index) if index < self.committed.next_index() => {
+                return Err(io::Error::other("it refuses to drop entries that have committed"));
+            }
+            LogRecord::Commit(id) => self.committed = self.committed.max(Some(id)),
             LogRecord::Append(entry) => self.entries.push_back(entry.into_owned()),
             LogRecord::Truncate(index) => self.entries.truncate(self.count_before(index)),
             LogRecord::Purge(id) => drop(self.purge(id)),
@@ -182,7 +207,11 @@ impl LogContents {
     /// Writes a header, one frame and a seal.
     fn encode(&self, out: &mut dyn io::Write) -> io::Result<()> {
         let mut records = Vec::new();
-        let start = [self.vote.map(LogRecord::Vote), self.purged.map(LogRecord::Purge)];
+        let start = [
+            self.vote.map(LogRecord::Vote),
+            self.purged.map(LogRecord::Purge),
+            self.committed.map(LogRecord::Commit),
+        ];
         let entries = self.entries.iter().map(|entry| LogRecord::Append(Cow::Borrowed(entry)));
         start.into_iter().flatten().chain(entries).try_for_each(|it| it.encode(&mut records))?;
 
@@ -209,7 +238,10 @@ impl LogContents {
             return Err(damaged(format!("the log fails its checksum at byte {offset}")));
         }
         // A frame takes the place of the seal before it, so what follows a seal was never durable.
-        let is_torn = !last.1.is_empty() && file[offset..].iter().any(|&byte| byte != 0);
+        let (rest, has_marks) = (&file[offset..], split_header(file)?.0 >= MARKED_VERSION);
+        let is_torn = !last.1.is_empty()
+            && !rest.starts_with(&frame::end_mark(salt, offset))
+            && (has_marks || rest.iter().any(|&byte| byte != 0));
         if is_torn {
             tracing::warn!(
                 offset,
@@ -225,7 +257,7 @@ impl LogContents {
 pub(crate) struct Tail {
     offset: usize,
     records: Vec<u8>,
-    /// Whether the remains of another frame follow it.
+    /// Whether another frame may have followed it.
     pub is_torn: bool,
 }
 
@@ -279,7 +311,8 @@ impl LogFile {
         let offset = self.end as u64;
         self.end += frame.len();
         let seal = frame::encode(self.salt, self.end, &[])?;
-        self.file.write(offset, frame, seal.clone()).await?;
+        let marked = [&frame[..], &frame::end_mark(self.salt, self.end)].concat();
+        self.file.write(offset, marked.into(), seal.clone()).await?;
         if self.syncs_seal {
             self.file.write(self.end as u64, seal, Bytes::new()).await?;
         }

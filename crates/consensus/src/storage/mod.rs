@@ -28,8 +28,8 @@ use crate::{
 };
 
 /// The format of the files that this release writes. Commands and states mark their own.
-const FILE_VERSION: u32 = 8;
-/// The oldest that it reads. The two differ only in the log's header.
+const FILE_VERSION: u32 = 9;
+/// The oldest that it reads. Format 8 changed the log's header, and 9 added its commits and end marks.
 const OLDEST_FILE_VERSION: u32 = 7;
 
 /// Why a replica cannot be read.
@@ -228,6 +228,8 @@ impl SavedReplica {
         let identity = &mut self.log.identity;
         (identity.forcings, identity.owed) = (force.lineage.forcings.clone(), None);
         identity.contacts = force.voters.values().cloned().collect();
+        // The operator may have accepted the loss of some commits.
+        self.log.committed = None;
         self.tail = None;
         Ok(log_id)
     }

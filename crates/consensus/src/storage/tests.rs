@@ -126,6 +126,32 @@ async fn a_torn_last_write_is_dropped_whichever_pieces_of_it_landed() {
 }
 
 #[tokio::test]
+async fn a_last_write_that_has_turned_to_zeros_is_missed_though_a_power_loss_took_its_seal() {
+    let disk = MemoryDisk::default();
+    let files = files(disk.clone());
+    let start = log_of(&files, 2).await.len() - frame::HEAD_BYTES;
+    log_of(&files, 3).await;
+    disk.lose_power(|| false);
+    assert!(!files.load().await.unwrap().unwrap().has_gap());
+
+    let mut file = disk.read(&files.log_name()).await.unwrap().unwrap().to_vec();
+    file[start..].fill(0);
+    disk.replace(&files.log_name(), file.into()).await.unwrap();
+    let saved = files.load().await.unwrap().unwrap();
+    assert_eq!((saved.last(), saved.has_gap()), (Some(entry(1).log_id), true));
+}
+
+#[test]
+fn a_log_drops_no_entry_that_it_knows_to_have_committed() {
+    let mut log = LogContents::new(ReplicaIdentity::for_tests(OWNER));
+    log.entries.extend((0..3).map(entry));
+    log.apply(LogRecord::Commit(entry(1).log_id)).unwrap();
+    log.apply(LogRecord::Truncate(1)).unwrap_err();
+    log.apply(LogRecord::Truncate(2)).unwrap();
+    assert_eq!(log.last(), Some(entry(1).log_id));
+}
+
+#[tokio::test]
 async fn every_flipped_bit_in_a_snapshot_is_noticed() {
     let files = files(MemoryDisk::default());
     log_of(&files, 2).await;

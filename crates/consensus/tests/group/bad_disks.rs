@@ -5,9 +5,12 @@ use tokio::time::sleep;
 
 use crate::cluster::{A_WHILE, Cluster};
 
+/// A log's last write is followed by this much.
+const END_MARK_BITS: usize = 16 * 8;
+
 /// Commits on nodes 0 and 1 alone, kills node 0, and starts node 1 with a bad disk beside a stale
-/// node 2.
-async fn check_nothing_is_lost(spoil: impl FnOnce(&Cluster, &MemoryImage)) {
+/// node 2. Then starts node 0 again.
+async fn spoil_beside_a_stale_replica(spoil: impl FnOnce(&Cluster, &MemoryImage)) -> Cluster {
     let mut cluster = Cluster::new(3, 3).await;
     cluster.commit("a").await;
     cluster.settle(&[0, 1, 2], &["a"]).await;
@@ -21,22 +24,34 @@ async fn check_nothing_is_lost(spoil: impl FnOnce(&Cluster, &MemoryImage)) {
     cluster.nodes[2].endpoint.heal();
     cluster.stays_leaderless().await;
     cluster.start(0).await;
+    cluster
+}
+
+/// Node 0 cannot tell that node 1 was not replaced long ago, so an operator must vouch for its disk.
+async fn check_forcing_loses_nothing(cluster: Cluster) {
+    cluster.stays_leaderless().await;
+    cluster.force(&[0, 2]).await;
+    cluster.enrol_all().await;
+    cluster.offer(&[0, 1, 2]).await;
     cluster.settle(&[0, 1, 2], &["a", "b"]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_old_disk_loses_nothing() {
-    check_nothing_is_lost(|cluster, backup| cluster.nodes[1].disk.restore(backup)).await;
+    let cluster = spoil_beside_a_stale_replica(|it, backup| it.nodes[1].disk.restore(backup)).await;
+    cluster.settle(&[0, 1, 2], &["a", "b"]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_empty_disk_loses_nothing() {
-    check_nothing_is_lost(|cluster, _| cluster.nodes[1].disk.restore(&Default::default())).await;
+    let empty = |it: &Cluster, _: &_| it.nodes[1].disk.restore(&Default::default());
+    check_forcing_loses_nothing(spoil_beside_a_stale_replica(empty).await).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_disk_loses_nothing() {
-    check_nothing_is_lost(|cluster, _| cluster.nodes[1].disk.flip_bits(|bits| bits / 2)).await;
+    let damage = |it: &Cluster, _: &_| it.nodes[1].disk.flip_bits(|bits| bits / 2);
+    check_forcing_loses_nothing(spoil_beside_a_stale_replica(damage).await).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -100,7 +115,7 @@ async fn a_shard_that_lost_most_disks_refuses_and_says_why() {
     }
     cluster.stays_leaderless().await;
     assert!(cluster.status(1).unwrap().trouble.unwrap().contains("damaged"));
-    assert!(cluster.status(2).unwrap().trouble.unwrap().contains("lost their disks"));
+    assert!(cluster.status(2).unwrap().trouble.unwrap().contains("is lost"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -187,7 +202,7 @@ async fn damage_to_the_last_write_after_a_power_loss_loses_nothing_that_was_comm
     // Both lose their seals with the power, and node 1 then seems never to have had its last write.
     cluster.kill(0).await;
     cluster.kill(1).await;
-    cluster.nodes[1].disk.flip_bits(|bits| bits - 1);
+    cluster.nodes[1].disk.flip_bits(|bits| bits - END_MARK_BITS - 1);
     cluster.start(1).await;
     cluster.start(2).await;
     cluster.stays_leaderless().await;
@@ -204,7 +219,7 @@ async fn forcing_is_at_risk_after_damage_to_the_last_write_and_a_power_loss() {
         cluster.commit("b").await;
         cluster.kill(0).await;
         cluster.kill(1).await;
-        cluster.nodes[1].disk.flip_bits(|bits| bits - 1);
+        cluster.nodes[1].disk.flip_bits(|bits| bits - END_MARK_BITS - 1);
         cluster.start(1).await;
         cluster.start(2).await;
         if has_had_a_floor {

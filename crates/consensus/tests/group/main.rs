@@ -11,6 +11,7 @@ mod leading;
 mod left_behind;
 mod mid_change;
 mod moving;
+mod old_disks;
 mod open;
 mod racks;
 mod replacing;

@@ -3,6 +3,7 @@
 mod chores;
 mod disk;
 mod faults;
+mod forcing;
 pub mod preload;
 pub mod process;
 pub mod relay;

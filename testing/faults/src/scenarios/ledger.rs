@@ -81,7 +81,7 @@ async fn beside_a_stale_replica(trial: &mut Trial, damage: Kind) -> Result<()> {
     }
     let refused = expect_refusals(trial, tops[0]).await;
     cluster.heal(dead).await?;
-    refused.and(cluster.until_well().await)?;
+    refused.and(cluster.forcing_beside(b, cluster.until_well()).await)?;
     // Now B must count again: the shard has to do without another.
     let other = replicas(trial).await?.into_iter().find(|&node| node != b).unwrap_or(a);
     let dead = cluster.inflict(Kind::Kill, other).await?;

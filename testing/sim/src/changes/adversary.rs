@@ -34,9 +34,6 @@ pub(super) struct Adversary {
     /// How many of those are from before this change.
     earlier_count: usize,
     returner: Option<Machine>,
-    /// How many times the voters have changed in this round.
-    replacements: usize,
-    has_wiped: bool,
 }
 
 fn seconds(rng: &mut Rng, least: f64, most: f64) -> Duration {
@@ -53,17 +50,12 @@ impl Adversary {
             backups: vec![Vec::new(); cluster.nodes.len()],
             earlier_count: 0,
             returner: None,
-            replacements: 0,
-            has_wiped: false,
         }
     }
 
     /// Call this before each change, while the shard is healthy.
     pub fn prepare(&mut self, cluster: &mut SimCluster) {
-        if std::mem::take(&mut self.has_wiped) {
-            self.forget_backups();
-        }
-        (self.bad_disk, self.returner, self.replacements) = (None, None, 0);
+        (self.bad_disk, self.returner) = (None, None);
         self.earlier_count = self.backups[0].len();
         self.back_up(cluster);
         self.absences.delay_ms = pick(&mut self.rng, &[None, Some(15), Some(40)]);
@@ -106,7 +98,6 @@ impl Adversary {
             let target = targets.map_or(Target::Unchanged, |it| it.0);
             tracing::info!("at {moment:?}, the target is {target:?}");
             self.back_up(cluster);
-            self.replacements += usize::from(moment == Moment::Finish);
             self.aim(cluster, &watch, target, usual);
             // Further moves would most likely tell those that are away what they have missed.
             let is_led =
@@ -239,16 +230,13 @@ impl Adversary {
         cluster.run_for(Duration::from_secs(pick(&mut self.rng, &[4, 4, 4, 6, 14])));
     }
 
-    /// Empties the folder of a node whose replica has been replaced, as its operator may. A disk that is
-    /// older than an earlier replacement too could then lose commits, as `docs/guarantees.md` says.
+    /// Empties the folder of a node whose replica has been replaced, as its operator may.
     pub fn wipe_leaver(&mut self, cluster: &mut SimCluster, leaver: Machine) {
-        if self.replacements == 1 && self.bad_disk.is_none() && self.rng.random_bool(0.4) {
+        if self.bad_disk.is_none() && self.rng.random_bool(0.4) {
             tracing::info!("wiping n{leaver}");
             cluster.history.count("leavers wiped");
             cluster.kill(leaver, Duration::ZERO);
             cluster.nodes[leaver].disk.restore(&MemoryImage::default());
-            self.backups.iter_mut().for_each(|it| drop(it.drain(..self.earlier_count)));
-            (self.earlier_count, self.has_wiped) = (0, true);
         }
     }
 

@@ -135,6 +135,7 @@ impl Farm {
     pub fn lay_ghost(&mut self) -> Result<(), String> {
         self.adversary.relent(&mut self.cluster);
         self.cluster.run_for(OPERATORS_PATIENCE);
+        self.finish_replacement(Duration::ZERO)?;
         let shard_count = self.cluster.shape.shard_count;
         let are_led =
             |it: &SimCluster| ShardId::all(shard_count).all(|shard| it.leader_of(shard).is_some());
@@ -222,11 +223,13 @@ impl Farm {
         Ok(())
     }
 
-    /// Ends the faults. Each shard must then finish its changes, with no help, and commit again.
+    /// Ends the faults. Each shard must then finish its changes and commit again. It gets no help, unless
+    /// it says that the bad disk's replica is lost and that it cannot restart without that.
     pub fn settle(&mut self, grace: Duration) -> Result<(), String> {
         self.adversary.relent(&mut self.cluster);
         // A node that has yet to start shows no replica.
         self.cluster.run_for(Duration::from_millis(50));
+        self.finish_replacement(grace)?;
         self.until_healthy(grace)?;
         self.finish_pending()?;
         if let Some(machine) = self.draining.take() {
@@ -237,6 +240,12 @@ impl Farm {
             self.until_all_apply()?;
         }
         self.until_healthy(Duration::ZERO)
+    }
+
+    fn finish_replacement(&mut self, grace: Duration) -> Result<(), String> {
+        let Some(bad_disk) = self.adversary.bad_disk else { return Ok(()) };
+        let (present, limit) = (self.in_service(), SETTLE_LIMIT + grace);
+        operator::finish_replacement(&mut self.cluster, &present, (bad_disk, None), (limit, limit))
     }
 
     fn until_healthy(&mut self, grace: Duration) -> Result<(), String> {

@@ -7,7 +7,7 @@ use super::{
     state::{Disk, Health, Replica, State},
 };
 use crate::rule::{
-    Answer, Floor, are_most_lost, has_nobody_to_ask, may_lose_commits, may_vote, missing_answer,
+    Answer, Floor, has_nobody_to_ask, lost_witness, may_lose_commits, may_vote, missing_answer,
 };
 
 /// What a node says of the shard, from a log or a note.
@@ -49,12 +49,9 @@ impl State {
     }
 
     /// Gives `id` a disk with `log`. That is more than can happen, since it may never have had that log.
-    pub fn roll_back(&mut self, id: Id, log: Log, generation: u8, model: &Model) -> Option<()> {
+    pub fn roll_back(&mut self, id: Id, log: Log, generation: u8) -> Option<()> {
         // The operator vouches for the disks until a forcing has succeeded.
         require(self.may_go_bad(id) && self.committed.last() >= self.generation_start)?;
-        // The other assumption, which only matters once a former voter's note has been lost too.
-        let is_too_old = self.counts.wipes > 0 && self.committed.changes_after(log.len()) > 1;
-        require(!is_too_old || !model.has(Rule::AgeLimit))?;
         require(self.could_have_had(id, &log, generation))?;
         let (disk, term) = (Disk::Asking, log.last().0);
         self.replicas[id] =
@@ -131,7 +128,10 @@ impl State {
         require(
             model.has(Rule::SparingBySet) || !is_odd || newest.all().iter().all(|it| heard.has(it)),
         )?;
-        require(!are_most_lost(&sets, answer))?;
+        require(match model.has(Rule::DoubtingLostVoters) {
+            true => lost_witness(&sets, answer).is_none(),
+            false => newest.has_quorum(|id| answer(id) != Answer::Lost),
+        })?;
         require(
             !has_nobody_to_ask(newest.voters().len(), model.voters) || !model.has(Rule::LoneWait),
         )?;

@@ -25,7 +25,7 @@ const OUTLIVES_A_RACK: &str = "either rack alone has every command that was conf
 const ALL_CHANGES_END: &str = "every change can be finished";
 const OLD_DISK_RUNS: &str = "an old disk that lacks a commit runs again";
 
-/// A rule or an assumption, which a test takes out to show that it is needed.
+/// A rule, which a test takes out to show that it is needed.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
     /// Two voters that stay hold the leader's log before a change begins.
@@ -48,8 +48,8 @@ enum Rule {
     WritingFirst,
     /// A replica that erases itself leaves a note of the members.
     Notes,
-    /// The assumption that no disk is older than two replacements, if another has been emptied.
-    AgeLimit,
+    /// A lost voter's answer is no proof that the voters have not changed.
+    DoubtingLostVoters,
     Generations,
     /// A replica that enters a generation notes its voters at once.
     NoteOfForcing,
@@ -83,6 +83,9 @@ struct Model {
     most_at_once: usize,
     /// In a farm of two racks, the replicas that are in the second, or will be once they are made.
     second_rack: Option<Ids>,
+    /// Whether [`Rule::DoubtingLostVoters`] is out, besides the rule that the test takes out. It makes
+    /// up for some others, at the price of a forced recovery each time.
+    trusts_lost_voters: bool,
     without: Option<Rule>,
 }
 
@@ -140,7 +143,7 @@ fn require(condition: bool) -> Option<()> {
 
 impl Model {
     fn has(&self, rule: Rule) -> bool {
-        self.without != Some(rule)
+        self.without != Some(rule) && !(rule == Rule::DoubtingLostVoters && self.trusts_lost_voters)
     }
 
     fn list_leading(&self, state: &State, leader: Id, actions: &mut Vec<Action>) {
@@ -244,7 +247,7 @@ impl stateright::Model for Model {
             Action::Erase { leader, id } => next.erase(leader, id, self),
             Action::Wipe(id) => next.wipe(id),
             Action::RollBack { id, like, length, generation } => {
-                next.roll_back(id, state.replicas[like].log.prefix(length), generation, self)
+                next.roll_back(id, state.replicas[like].log.prefix(length), generation)
             }
             Action::Restart(id) => next.restart(id),
             Action::Crash(id) => next.crash(id, self),

@@ -24,10 +24,12 @@ const THREE: Model = Model {
     has_late_append: false,
     most_at_once: 1,
     second_rack: None,
+    trusts_lost_voters: false,
     without: None,
 };
 const FOUR: Model = Model { voters: 4, most_voters: 4, ..THREE };
 const LATE: Model = Model { most_voters: 3, restarts: 1, has_late_append: true, ..FOUR };
+const TRUSTING: Model = Model { trusts_lost_voters: true, ..THREE };
 const FORCED: Model = Model { forcings: 1, ..THREE };
 
 fn check_whole(model: Model) {
@@ -160,11 +162,20 @@ pub fn check_longer_histories() {
     check_whole(Model { wipes: 1, ..FOUR });
     check_whole(Model { old_disks: 2, ..THREE });
     check_whole(Model { changes: 2, wipes: 1, ..THREE });
+    check_whole(Model { changes: 2, elections: 0, wipes: 1, ..FOUR });
+    check_whole(Model {
+        changes: 2,
+        elections: 0,
+        wipes: 2,
+        least_voters: 2,
+        most_voters: 4,
+        ..THREE
+    });
 }
 
 #[test]
 fn a_change_needs_its_witnesses_and_its_joint_membership() {
-    check_breaks(Rule::Witnesses, Model { elections: 0, wipes: 1, ..THREE });
+    check_breaks(Rule::Witnesses, Model { elections: 0, wipes: 1, ..TRUSTING });
     check_breaks(Rule::Joint, Model { elections: 0, ..FOUR });
 }
 
@@ -184,9 +195,9 @@ fn whoever_may_lead_must_be_named_asked_and_counted() {
 }
 
 #[test]
-fn a_disk_that_is_older_than_two_replacements_needs_the_notes_of_former_voters() {
-    check_breaks(Rule::Notes, Model { changes: 2, ..THREE });
-    check_breaks(Rule::AgeLimit, Model { changes: 2, elections: 0, wipes: 1, ..THREE });
+fn a_disk_that_is_older_than_two_replacements_needs_notes_or_doubt_of_a_lost_voter() {
+    check_breaks(Rule::Notes, Model { changes: 2, ..TRUSTING });
+    check_breaks(Rule::DoubtingLostVoters, Model { changes: 2, elections: 0, wipes: 1, ..THREE });
 }
 
 #[test]
@@ -194,5 +205,5 @@ fn a_forced_recovery_needs_each_of_its_rules() {
     check_breaks(Rule::Generations, Model { changes: 0, ..FORCED });
     check_breaks(Rule::BothSetsKept, Model { elections: 0, old_disks: 0, ..FORCED });
     check_breaks(Rule::LoneWait, FORCED);
-    check_breaks(Rule::NoteOfForcing, FORCED);
+    check_breaks(Rule::NoteOfForcing, Model { forcings: 1, ..TRUSTING });
 }

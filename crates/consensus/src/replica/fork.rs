@@ -1,0 +1,49 @@
+//! Keeps a shard whose history has forked from erasing either branch.
+//!
+//! One bad disk cannot cause a fork, but several at once can, as when most nodes are restored from old
+//! copies. A log refuses to drop what it knows to have committed, and a leader has a replica erased only
+//! if it has that replica's commits. A leader that lacks one stops, since its answers would be wrong.
+
+use std::net::SocketAddr;
+
+use openraft::raft::AppendEntriesRequest;
+
+use super::RunningReplica;
+use crate::{peers::wire::KnownCommit, raft::Types};
+
+impl RunningReplica {
+    /// Whether `append` comes from the leader of another branch, and must be ignored. Raft does not
+    /// compare entries that have committed. With that leader's heartbeats ignored too, this replica
+    /// soon probes it, which stops it.
+    pub fn is_from_fork(&self, append: &AppendEntriesRequest<Types>) -> bool {
+        let ids = append.prev_log_id.into_iter().chain(append.entries.iter().map(|it| it.log_id));
+        let (term, mut forked_term) = (append.vote.leader_id.term, self.forked_term.lock());
+        if self.log.contradicts(ids) && term >= self.metric(|it| it.current_term) {
+            *forked_term = Some(term);
+        }
+        *forked_term == Some(term)
+    }
+
+    /// Whether its log has `commit`, which the replica at `holder` knows of. If not, although it leads
+    /// and so should have every commit, it stops.
+    pub async fn check_history(
+        &self,
+        commit: Option<KnownCommit>,
+        holder: Option<SocketAddr>,
+    ) -> bool {
+        let commit = commit.filter(|it| it.lineage == self.lineage.key());
+        let has_commit = || commit.is_none_or(|it| self.log.has_commit(it.entry));
+        if has_commit() {
+            return true;
+        }
+        if self.raft.is_leader() && self.confirmed_term().await.is_some() && !has_commit() {
+            let holder =
+                holder.map_or("a moved replica".into(), |it| format!("the replica at {it}"));
+            _ = self.fork.set(format!(
+                "it lacks commits that {holder} has, so several of the shard's disks must be old copies. \
+                 Stop the nodes that were restored, and run `kiln cluster force-recover` with the others"
+            ));
+        }
+        false
+    }
+}
