@@ -512,7 +512,7 @@ pub struct MisreplicatedPack {
 pub struct ShortCounts {
     /// With fewer copies than they should have, if only because they are new.
     pub short: u64,
-    /// Of those, the ones that have lost a copy or are being moved.
+    /// Of those, the ones that have lost a copy, are being moved, or have their copies too close together.
     pub in_repair: u64,
     /// Of those, the ones of which no node that is up has a checked copy.
     pub unreadable: u64,
@@ -558,9 +558,9 @@ impl LiveNodes {
         Self { spread: Spread::possible_on(up.iter().copied()), nodes }
     }
 
-    /// The same, but if `is_needed`, copies on one machine are not enough although no other is up.
-    pub fn on_two_machines_if(self, is_needed: bool) -> Self {
-        Self { spread: self.spread.on_two_machines_if(is_needed), ..self }
+    /// The same, but copies must meet `rule` even while that takes a node that is down.
+    pub fn under(self, rule: kiln_types::Durability) -> Self {
+        Self { spread: self.spread.at_least(rule.copies()), ..self }
     }
 
     /// Whether a copy counts toward durability: it is sound, and the incarnation that reported it
@@ -574,23 +574,18 @@ impl LiveNodes {
         self.nodes.len() >= usize::from(least) && self.satisfies(holders, least)
     }
 
-    /// Like [`Self::is_durable`], but they may share a rack.
-    pub fn is_durable_in_one_rack(&self, holders: &[Holder], least: u8) -> bool {
-        self.nodes.len() >= usize::from(least)
-            && self.covers(holders, least, self.spread.in_one_rack())
+    /// Whether `holders` all count, but would be lost with one rack or machine of several.
+    pub fn are_too_close(&self, holders: &[Holder]) -> bool {
+        holders.len() > 1 && holders.iter().all(|it| self.counts(it)) && !self.satisfies(holders, 2)
     }
 
     /// Whether `holders` have `copies` counted copies on as many machines and in two racks, or as many as the
     /// cluster's size allows.
     pub fn satisfies(&self, holders: &[Holder], copies: u8) -> bool {
-        self.covers(holders, copies, self.spread)
-    }
-
-    fn covers(&self, holders: &[Holder], copies: u8, possible: Spread) -> bool {
         let sites = Vec::from_iter(holders.iter().filter_map(|it| self.site_of(it)));
         let copies = usize::from(copies);
         sites.len() >= copies.min(self.nodes.len().max(1))
-            && Spread::of_keys(sites).covers(possible.needed_for(copies))
+            && Spread::of_keys(sites).covers(self.spread.needed_for(copies))
     }
 
     /// Those of `holders` that have no copy that counts: they are down, draining or damaged, or have

@@ -223,8 +223,9 @@ impl PackEntry {
 
 fn count(short: &[MisreplicatedPack], live_nodes: &LiveNodes, readable: &LiveNodes) -> ShortCounts {
     let holders = short.iter().map(|pack| &pack.location.holders);
-    let in_repair =
-        Vec::from_iter(holders.filter(|holders| !live_nodes.lapsed(holders).is_empty()));
+    let in_repair = Vec::from_iter(
+        holders.filter(|it| !live_nodes.lapsed(it).is_empty() || live_nodes.are_too_close(it)),
+    );
     // A holder that is up serves a new copy before it has reported it.
     let unreadable = in_repair.iter().filter(|all| {
         let lapsed = readable.lapsed(all);

@@ -145,7 +145,7 @@ impl Error {
             Self::Submit(SubmitError::KeyInUse | SubmitError::KeyHasMoved(_)) => "key_in_use",
             Self::Submit(SubmitError::Overloaded) => "overloaded",
             Self::Store(StoreError::Lost { .. }) => "object_lost",
-            Self::Store(StoreError::Full) => "store_full",
+            Self::Store(StoreError::Full | StoreError::OneRack(_)) => "store_full",
             Self::Store(StoreError::OverQuota(_)) => "over_quota",
             Self::Store(StoreError::Unavailable(_) | StoreError::UploadStalled) => {
                 "store_unavailable"

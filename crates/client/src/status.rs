@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use kiln_protocol::{GetRoster, Leaders, RosterView, ShardCounters};
-use kiln_types::{NodeInfo, ShardId, Site};
+use kiln_types::{FarmNode, NodeInfo, ShardId, Site};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -109,6 +109,16 @@ impl ClusterStatus {
         self.nodes.iter().filter(|it| it.is_in_service()).map(|it| u64::from(it.slots)).sum()
     }
 
+    /// The nodes that count for the rule of durability, if the steady ones that `stay` do.
+    pub fn farm(
+        &self,
+        replicas_on: &BTreeSet<String>,
+        stay: impl Fn(&NodeStatus) -> bool,
+    ) -> Vec<FarmNode<'_>> {
+        let counted = self.nodes.iter().filter(|it| !it.transient && stay(it));
+        counted.map(|it| it.in_farm(replicas_on)).collect()
+    }
+
     pub(crate) async fn gather(leaders: &Leaders) -> Result<Self, Error> {
         let ask = |shard| async move { (shard, leaders.call(&GetRoster { shard }).await) };
         let mut replies: FuturesUnordered<_> =
@@ -197,6 +207,16 @@ impl NodeStatus {
         Site::new(self.rack.as_deref(), &self.machine)
     }
 
+    /// What the rule of durability knows of it, given the setting `replicas_on`.
+    fn in_farm(&self, replicas_on: &BTreeSet<String>) -> FarmNode<'_> {
+        FarmNode {
+            rack: self.rack.as_deref(),
+            machine: &self.machine,
+            keeps_copies: self.keeps_copies,
+            may_have_replica: replicas_on.is_empty() || replicas_on.contains(&self.name),
+        }
+    }
+
     /// Whether it is up and not draining.
     pub fn is_in_service(&self) -> bool {
         self.up && !self.draining
@@ -250,6 +270,7 @@ fn a_node_that_only_one_shard_has_given_up_is_known_to_be_lost_to_it() {
             info: info.clone(),
             liveness,
             draining: false,
+            given_up: false,
             quarantined: false,
             connected,
             wire_version: None,

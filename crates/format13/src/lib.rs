@@ -61,4 +61,9 @@ impl State {
     pub fn revoked(&self) -> &Revoked {
         self.0.registry.revoked()
     }
+
+    /// The ids of the nodes that have not joined since the last forced recovery.
+    pub fn given_up(&self) -> std::collections::BTreeSet<[u8; 8]> {
+        self.0.given_up.iter().map(|it| it.0).collect()
+    }
 }

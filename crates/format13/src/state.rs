@@ -48,7 +48,7 @@ pub(crate) struct ShardState {
     pub(crate) generation: u64,
     /// The nodes that have not joined since it began.
     #[serde(default)]
-    given_up: BTreeSet<NodeId>,
+    pub(crate) given_up: BTreeSet<NodeId>,
 }
 
 impl ShardState {

@@ -1,12 +1,17 @@
 //! The cluster's nodes, as one shard knows them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::OnceLock,
+};
 
 use kiln_protocol::Liveness;
 use kiln_types::{
-    AttemptId, Incarnation, NodeId, NodeInfo, NodeRef, PoolShape, Receipt, Spread, TaskId,
+    AttemptId, Durability, Incarnation, NodeId, NodeInfo, NodeRef, PoolShape, Receipt, TaskId,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
 
 /// A process that has been replaced is turned away for this many restarts of its node, even if it is
 /// still alive. One that died before it ever joined is kept out by the leader's challenge instead.
@@ -25,6 +30,9 @@ pub struct Roster {
     /// How many times those have been changed.
     #[serde(default)]
     pools_version: u64,
+    /// The rule for the members that count. It is cleared whenever those change.
+    #[serde(skip)]
+    durability: OnceLock<Durability>,
 }
 
 /// One node.
@@ -39,6 +47,9 @@ pub struct RosterMember {
     pub draining: bool,
     /// How many times `draining` has been set.
     pub drain_version: u64,
+    /// Whether it has not joined since the shard's last forced recovery, which may have been meant to do without it.
+    #[serde(default)]
+    pub given_up: bool,
     /// Its live attempts.
     pub attempts: BTreeSet<AttemptId>,
     /// Its recent restarts.
@@ -74,6 +85,11 @@ impl RosterMember {
     /// Whether it may be given attempts and, unless it is transient, copies and replicas.
     pub fn is_in_service(&self) -> bool {
         self.liveness == Liveness::Up && !self.draining
+    }
+
+    /// Whether it has been given up, and is down too. Until then it may be about to join again.
+    pub fn is_left_behind(&self) -> bool {
+        self.given_up && self.liveness != Liveness::Up
     }
 }
 
@@ -123,19 +139,33 @@ impl Roster {
         }
     }
 
+    /// What the farm requires of all that it confirms.
+    fn durability(&self) -> Durability {
+        *self.durability.get_or_init(|| self.durability_without(|it| it.given_up))
+    }
+
+    /// What writers aim for. It is stricter only just after a forced recovery.
+    pub fn durability_for_writers(&self) -> Durability {
+        self.durability_without(RosterMember::is_left_behind)
+    }
+
+    fn durability_without(&self, is_out: fn(&RosterMember) -> bool) -> Durability {
+        let counts = |it: &&RosterMember| !(it.info.is_transient || it.draining || is_out(it));
+        Durability::of(self.members.values().filter(counts).map(|it| (&it.info).into()))
+    }
+
     /// Promise 1: each receipt must name two steady nodes that have not restarted or crashed since
-    /// they gave it, on two machines where two keep copies. Only a cluster of one node gets by with one.
+    /// they gave it, as far apart as the farm requires. Only a cluster of one node gets by with one.
     pub(crate) fn accepts_receipts(&self, receipts: &[Receipt]) -> bool {
         receipts.iter().all(|receipt| {
-            let mut holders = (receipt.holders.iter())
+            let holders = (receipt.holders.iter())
                 .filter_map(|&holder| self.current(holder))
                 .filter(|holder| holder.liveness != Liveness::Crashed && !holder.info.is_transient)
                 .map(|holder| &holder.info);
-            let Some(first) = holders.next() else { return false };
-            let mut others = holders.filter(|other| other.node.id != first.node.id).peekable();
-            let has_two = others.peek().is_some() || self.members.len() == 1;
-            others.any(|other| other.machine != first.machine)
-                || has_two && !self.has_machine_besides(&first.machine)
+            let Some(first) = holders.clone().next() else { return false };
+            let has_two = holders.clone().any(|other| other.node.id != first.node.id);
+            (has_two || self.members.len() == 1)
+                && self.durability().accepts(holders.map(NodeInfo::site))
         })
     }
 
@@ -150,20 +180,6 @@ impl Roster {
         })
     }
 
-    fn has_machine_besides(&self, machine: &str) -> bool {
-        let mut keepers = self.members().filter(|member| member.info.keeps_copies());
-        keepers.any(|member| member.is_in_service() && member.info.machine != machine)
-            || self.awaits_second_machine()
-    }
-
-    /// Writers wait even if only one machine is up.
-    fn awaits_second_machine(&self) -> bool {
-        let staying = self.members().filter(|it| !it.draining);
-        let up = self.members().filter(|it| it.is_in_service() && !it.info.is_transient);
-        Spread::possible_on(staying.map(|it| &it.info)).spans_machines()
-            && Spread::of(up.map(|it| it.info.site())).spans_machines()
-    }
-
     /// Whether a later incarnation has replaced `node`.
     pub fn is_replaced(&self, node: NodeRef) -> bool {
         self.member(node.id).is_some_and(|member| member.past.contains(&node.incarnation))
@@ -176,6 +192,7 @@ impl Roster {
             liveness: Liveness::Up,
             draining,
             drain_version,
+            given_up: false,
             attempts: BTreeSet::new(),
             restarts: Restarts::default(),
             accused: Vec::new(),
@@ -186,7 +203,8 @@ impl Roster {
             member.past.truncate(REMEMBERED_INCARNATIONS);
         }
         member.info = info;
-        member.liveness = Liveness::Up;
+        (member.liveness, member.given_up) = (Liveness::Up, false);
+        self.durability.take();
     }
 
     /// Records that a node crashed under a task which has now lost `lost_attempts` in a row. That also
@@ -223,6 +241,7 @@ impl Roster {
             Some(member) => (member.draining, member.drain_version) = (draining, version + 1),
             None => _ = self.outsiders.insert(id, (draining, version + 1)),
         }
+        self.durability.take();
     }
 
     /// A member that is down has no attempts, so no task is forgotten with it.
@@ -235,9 +254,18 @@ impl Roster {
             self.outsiders.insert(id, (false, version));
         }
         self.members.remove(&id);
+        self.durability.take();
     }
 
     pub(crate) fn member_mut(&mut self, id: NodeId) -> Option<&mut RosterMember> {
         self.members.get_mut(&id)
+    }
+}
+
+impl Ledger {
+    /// Notes a forced recovery, which [gives up](RosterMember::given_up) the members that `is_given_up` picks.
+    pub fn give_up(&mut self, is_given_up: impl Fn(NodeId) -> bool) {
+        self.roster.members.iter_mut().for_each(|(&id, it)| it.given_up |= is_given_up(id));
+        self.roster.durability.take();
     }
 }

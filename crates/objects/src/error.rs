@@ -25,6 +25,11 @@ pub enum StoreError {
     Irreproducible { handle: Handle, reason: String },
     #[error("the cluster's disks are full; free space with `kiln unpin`, or add nodes")]
     Full,
+    #[error(
+        "only rack {0} has disk space, and data must be in two racks; free space with `kiln unpin`, \
+         add disks in another rack, or drain the nodes there"
+    )]
+    OneRack(String),
     #[error(transparent)]
     OverQuota(OverQuota),
     #[error("{0}")]
@@ -50,6 +55,11 @@ impl StoreError {
     /// task's result.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unavailable(_) | Self::UploadStalled)
+    }
+
+    /// Whether a write would succeed once there is more disk space.
+    pub fn is_full(&self) -> bool {
+        matches!(self, Self::Full | Self::OneRack(_))
     }
 
     /// A transient failure.

@@ -289,10 +289,6 @@ pub struct CopyList {
 #[derive(Serialize, Deserialize)]
 pub struct FindRoom;
 
-/// Asks a node for the only rack that has room on two machines, if every other rack is full.
-#[derive(Serialize, Deserialize)]
-pub struct FindLastRack;
-
 /// The most packs of a [`FindWholeCopy`] that are looked at.
 pub const MAX_COMPARED_COPIES: usize = 16;
 
@@ -394,7 +390,6 @@ store_calls! {
     GetFingerprints => Option<Description<Fingerprints>>, "store.fingerprints", Anyone;
     ListCopies => CopyList, "store.list_copies", Node;
     FindRoom => Option<Vec<NodeId>>, "store.find_room", Anyone;
-    FindLastRack => Option<String>, "store.find_last_rack", Anyone;
     FindWholeCopy => Option<PackId>, "store.find_whole_copy", Anyone;
     ReadThrough => Result<(), String>, "store.read_through", Operator;
     IsSettled => bool, "store.is_settled", Operator;

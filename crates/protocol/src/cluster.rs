@@ -79,6 +79,8 @@ pub struct RosterEntry {
     pub liveness: Liveness,
     /// Whether an operator is emptying it.
     pub draining: bool,
+    /// Whether it has been down since a forced recovery, so that nothing waits for its rack.
+    pub given_up: bool,
     /// Whether the leader keeps work from it. Its problems say why.
     pub quarantined: bool,
     /// Whether the ledger has it as up, and it has a session with this leader.

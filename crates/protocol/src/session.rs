@@ -234,7 +234,7 @@ pub enum Order {
     /// This attempt's cancel of its child is acknowledged.
     Cancelled { parent: AttemptId, child: TaskId },
     /// Live nodes to keep second copies on. Only shard 0 sends these.
-    Partners(Vec<NodeInfo>),
+    Partners(kiln_types::Partners),
     /// The node to send the small reads of large blobs through. Only shard 0 sends these.
     Proxy(Option<SocketAddr>),
     /// The nodes that are down, which are best asked last. Only shard 0 sends these.

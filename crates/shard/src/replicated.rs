@@ -147,7 +147,9 @@ impl Replicated {
                 Stage::Format13(state.into())
             }
             (Stage::Format13(old), _) => {
+                let given_up = old.given_up();
                 let mut state = STATE.read_in(13, &into_bytes(old)?)?;
+                state.ledger.give_up(|node| given_up.contains(&node.0));
                 state.note_roles(state.registry.people().into_iter().map(|it| it.0));
                 return Ok(Self { state, stage: Stage::Current });
             }

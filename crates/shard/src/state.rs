@@ -54,9 +54,6 @@ pub(crate) struct ShardState {
     /// The latest generation that has been noted.
     #[serde(default)]
     pub(crate) generation: u64,
-    /// The nodes that have not joined since it began.
-    #[serde(default)]
-    given_up: BTreeSet<NodeId>,
 }
 
 impl ShardState {
@@ -69,7 +66,6 @@ impl ShardState {
             StateChange::Ledger(commands) => {
                 if let [LedgerCommand::Join(node), ..] = &commands[..] {
                     self.registry.on_join(&node.name);
-                    self.given_up.remove(&node.node.id);
                 }
                 let forgets = commands.iter().any(|it| {
                     matches!(it, LedgerCommand::Forget(_) | LedgerCommand::ForgetTransient(_))
@@ -81,7 +77,6 @@ impl ShardState {
                 if forgets {
                     self.moved_folders
                         .retain(|&node, _| self.ledger.roster().member(node).is_some());
-                    self.given_up.retain(|&node| self.ledger.roster().member(node).is_some());
                     self.retentions.retain(|&node, _| self.ledger.roster().member(node).is_some());
                 }
                 if changes_roster {
@@ -105,7 +100,8 @@ impl ShardState {
                 None
             }
             StateChange::Forced { generation } => {
-                (self.given_up, self.generation) = (self.given_up_by(generation), generation);
+                let is_new = generation > std::mem::replace(&mut self.generation, generation);
+                self.ledger.give_up(|_| is_new);
                 None
             }
             StateChange::Moved(node, folder) => {
@@ -123,15 +119,14 @@ impl ShardState {
     /// The nodes that have not joined since the forced recovery that began `generation`. The operator
     /// may have given them up, so the replicas need not be spread over their racks.
     pub(crate) fn given_up_by(&self, generation: u64) -> BTreeSet<NodeId> {
-        match generation > self.generation {
-            true => self.ledger.roster().members().map(|it| it.info.node.id).collect(),
-            false => self.given_up.clone(),
-        }
+        let members = self.ledger.roster().members().map(|it| it.info.node.id);
+        members.filter(|&node| self.is_given_up(node, generation)).collect()
     }
 
     /// Whether `node` is one of [those](Self::given_up_by).
     pub(crate) fn is_given_up(&self, node: NodeId, generation: u64) -> bool {
-        generation > self.generation || self.given_up.contains(&node)
+        generation > self.generation
+            || self.ledger.roster().member(node).is_some_and(|it| it.given_up)
     }
 
     /// Tells the accounts which of these people are operators.

@@ -175,7 +175,7 @@ async fn peak_bytes_with(pack_count: u32, collector_bytes: u64) -> u64 {
         network: Hub::new().endpoint("node", Role::Node).network(),
         shards: shards.clone(),
         runtime: tokio::runtime::Handle::current(),
-        partners: watch::channel(Vec::new()).1,
+        partners: watch::channel(Default::default()).1,
         proxy: watch::channel(None).1,
         down: watch::channel(Arc::default()).1,
         leading: leading.subscribe(),

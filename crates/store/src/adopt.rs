@@ -12,12 +12,12 @@ use kiln_catalog::{Holder, LiveNodes, PackSummary};
 use kiln_format::Link;
 use kiln_objects::{
     Result, StoreError,
-    cluster::{ReportedCopies, confirming_nodes, needs_two_machines},
+    cluster::{ReportedCopies, confirming_nodes, durability},
     read::inline_bytes,
     wire::VerifyError,
 };
 use kiln_protocol::RosterEntry;
-use kiln_types::{Home, NodeInfo, NodeRef, Object, PackId, Spread};
+use kiln_types::{Home, NodeInfo, NodeRef, Object, PackId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Store, StoreNode};
@@ -111,16 +111,14 @@ impl StoreNode {
         let known = roster.iter().map(|it| &it.info).chain(&up);
         let sites = BTreeMap::from_iter(known.map(|it| (it.node.id, it.site())));
         let (keepers, live_nodes) = (keepers_in(&roster), confirming_nodes(&roster));
-        let needed = Spread::possible_on(&keepers)
-            .on_two_machines_if(needs_two_machines(&roster))
-            .needed_for(self.copies.into());
+        let rule = durability(&roster);
         let up = BTreeMap::from_iter(up.iter().map(|it| (it.node.id, it.node)));
         let has_restarted = |it: &Holder| up.get(&it.node.id).is_some_and(|&now| now != it.node);
         for PackSummary { location, .. } in listed {
             let sound = location.holders.iter().filter(|it| it.is_sound() && !has_restarted(it));
             let holders = BTreeSet::from_iter(sound.map(|it| it.node.id));
-            let spread = Spread::of(holders.iter().filter_map(|it| sites.get(it).copied()));
-            if holders.len() >= self.copies.into() && spread.covers(needed) {
+            let places = holders.iter().filter_map(|it| sites.get(it).copied());
+            if holders.len() >= self.copies.into() && rule.accepts(places) {
                 thin.remove(&location.pack);
             }
         }
@@ -226,10 +224,7 @@ impl StoreNode {
         }
         let are_enough = |nodes: &[NodeRef]| {
             let holders = Vec::from_iter(nodes.iter().copied().map(Holder::from));
-            match self.cluster.known_last_rack() {
-                Some(_) => live_nodes.is_durable_in_one_rack(&holders, self.copies),
-                None => live_nodes.is_durable(&holders, self.copies),
-            }
+            live_nodes.is_durable(&holders, self.copies)
         };
         let mut found = self.find_unlisted(&unconfirmed, up, are_enough).await;
         found.retain(|(_, holders)| are_enough(holders));
@@ -246,7 +241,7 @@ impl StoreNode {
         let listed = async { catalog.hold(packs.into()).await.and(catalog.inspect(packs).await) };
         for summary in within(CATALOG_WAIT, listed).await? {
             let pack = self.cluster.learn_location(&summary.location);
-            if self.cluster.is_durable(live_nodes, &summary.location.holders, self.copies).await {
+            if live_nodes.is_durable(&summary.location.holders, self.copies) {
                 durable.insert(pack, summary.into());
             }
         }

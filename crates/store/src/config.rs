@@ -31,7 +31,7 @@ pub struct Wiring {
     /// The bulk runtime.
     pub runtime: tokio::runtime::Handle,
     /// A few live nodes to replicate to.
-    pub partners: watch::Receiver<Vec<NodeInfo>>,
+    pub partners: watch::Receiver<kiln_types::Partners>,
     /// The node that this one sends the small reads of large blobs through, if any.
     pub proxy: watch::Receiver<Option<SocketAddr>>,
     /// The addresses of the nodes that are said to be down. They are asked last.

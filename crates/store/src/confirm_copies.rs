@@ -18,7 +18,7 @@ use futures::{StreamExt, stream};
 use kiln_catalog::PackFacts;
 use kiln_format::{Hash, Link};
 use kiln_objects::{Result, StoreError, cluster::ReportedCopies};
-use kiln_types::{NodeRef, PackId, Receipt, Spread, WriterId};
+use kiln_types::{NodeRef, PackId, Receipt, WriterId};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::confirmed::Confirmed;
@@ -66,8 +66,10 @@ impl CopySurvey {
     pub fn add_receipt(&mut self, copies: &ReportedCopies) {
         let mut holders = copies.holders();
         if self.receipts.len() >= MAX_FULL_RECEIPTS && holders.len() >= 2 {
-            let is_apart = |it: &&NodeRef| copies.sound[*it] != copies.sound[&holders[0]];
-            holders = vec![holders[0], *holders.iter().find(is_apart).unwrap_or(&holders[1])];
+            let site = |it: &NodeRef| copies.sound[it].site();
+            let furthest =
+                holders[1..].iter().min_by_key(|it| site(it).crowding(&[site(&holders[0])]));
+            holders = holders.first().into_iter().chain(furthest).copied().collect();
             if holders.iter().all(|holder| self.paired.contains(holder)) {
                 return;
             }
@@ -230,9 +232,6 @@ impl StoreNode {
         let (cluster, is_durable) =
             (&self.cluster, |copies: &ReportedCopies| self.is_durable(copies));
         let mut all = cluster.count_copies(packs, FIRST_WAIT, is_durable).await;
-        if all.values().any(|it| it.sound.len() >= self.copies.into() && !is_durable(it)) {
-            cluster.last_rack().await;
-        }
         let is_enough = |copies: &ReportedCopies, is_usable: &dyn Fn(&PackFacts) -> bool| {
             is_durable(copies) && copies.facts.as_ref().is_some_and(is_usable)
         };
@@ -256,13 +255,8 @@ impl StoreNode {
     }
 
     pub(super) fn is_durable(&self, copies: &ReportedCopies) -> bool {
-        let (least, partners) = (usize::from(self.copies), self.partners.borrow());
-        let possible = match partners.is_empty() {
-            true => Spread::WIDEST,
-            false => Spread::possible_on(partners.iter().chain([&self.me])),
-        };
-        let possible = self.cluster.known_last_rack().map_or(possible, |_| possible.in_one_rack());
-        copies.sound.len() >= least && copies.spread().covers(possible.needed_for(least))
+        let (least, rule) = (usize::from(self.copies), self.partners.borrow().durability);
+        copies.sound.len() >= least && copies.spread().covers(rule.copies().needed_for(least))
     }
 
     async fn copy_now(

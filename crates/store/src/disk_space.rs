@@ -23,22 +23,26 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 pub(super) type RetryTurn = tokio::sync::Mutex<Duration>;
 
 impl StoreNode {
-    /// Stores a pack. If every disk is full, it tries again until `full_wait_ms` has passed.
+    /// Stores a pack. If too few disks have room, it tries again until `full_wait_ms` has passed.
     pub(super) async fn ship_when_there_is_room(
         &self,
         pack: Pack,
         owner: Weak<WriteOwner>,
     ) -> Result<Shipped> {
         let patient = || owner.upgrade().filter(|owner| !owner.fails_when_full.load(Relaxed));
-        let (outcome, limit) = (self.ship_now(&pack).await, self.cluster.tuning.full_wait());
-        let may_wait = matches!(outcome, Err(StoreError::Full)) && !limit.is_zero();
+        let (mut outcome, limit) = (self.ship_now(&pack).await, self.cluster.tuning.full_wait());
+        let may_wait = outcome.as_ref().is_err_and(StoreError::is_full) && !limit.is_zero();
         let Some(attempt) = patient().filter(|_| may_wait).map(|it| it.attempt.get().copied())
         else {
             return outcome;
         };
         let _waiting = self.waiting_writes.enter(attempt, Awaited::DiskSpace, pack.data.len());
+        let place = match &outcome {
+            Err(StoreError::OneRack(rack)) => format!(" outside rack {rack}"),
+            _ => String::new(),
+        };
         let _problem = self.cluster.network.problems().raise(format_args!(
-            "a task's write waits for disk space, and fails after {} s; unpin, delete jobs or add nodes",
+            "a task's write waits for disk space{place}, and fails after {} s; unpin, delete jobs or add nodes",
             limit.as_secs()
         ));
         let deadline = Instant::now() + limit;
@@ -47,8 +51,8 @@ impl StoreNode {
             && patient().is_some()
         {
             sleep(*pause).await;
-            let outcome = self.ship_now(&pack).await;
-            if !matches!(outcome, Err(StoreError::Full)) {
+            outcome = self.ship_now(&pack).await;
+            if !outcome.as_ref().is_err_and(StoreError::is_full) {
                 *pause = Duration::ZERO;
                 return outcome;
             }
@@ -58,6 +62,6 @@ impl StoreNode {
         if let Some(owner) = owner.upgrade() {
             owner.fails_when_full.store(true, Relaxed);
         }
-        Err(StoreError::Full)
+        outcome
     }
 }

@@ -90,7 +90,7 @@ struct StoreNode {
     /// The prefix of the id of every pack that this node writes, so that its reports all go to one
     /// shard.
     id_start: [u8; 4],
-    partners: watch::Receiver<Vec<NodeInfo>>,
+    partners: watch::Receiver<kiln_types::Partners>,
     is_closed: AtomicBool,
     cluster: Arc<Cluster>,
     disk: Arc<Disk>,

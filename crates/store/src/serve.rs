@@ -14,7 +14,7 @@ use kiln_objects::{
     FlushReports, GetStats, IsSettled, ReadThrough,
     wire::{
         CopyList, Describe, Description, FetchByProxy, FetchMode, FetchRangeProofs, FetchRecords,
-        FetchReply, Fetched, FindLastRack, FindRoom, GetFingerprints, ListCopies, MAX_DIRECTIONS,
+        FetchReply, Fetched, FindRoom, GetFingerprints, ListCopies, MAX_DIRECTIONS,
         MAX_FETCH_RECORDS, MAX_LISTED_COPIES, MAX_PROVED_RANGE_BYTES, MAX_RANGE_PROOFS,
         RangeRequest,
     },
@@ -60,7 +60,6 @@ pub(super) fn add_routes(node: &Arc<StoreNode>, router: &mut Router) {
     route(node, router, |node, _, unarchive: Unarchive| node.on_unarchive(unarchive));
     route(node, router, |node, _, archive: Archive| node.on_archive(archive));
     route(node, router, |node, _, FindRoom| node.on_find_room());
-    route(node, router, |node, _, FindLastRack| node.on_find_last_rack());
 }
 
 fn route<C: Call, F: Future<Output = C::Reply> + Send + 'static>(

@@ -3,10 +3,10 @@
 use kiln_format::Pack;
 use kiln_objects::{
     Result, StoreError,
-    cluster::{CopyGoal, Shipment, keepers, ranked},
+    cluster::{CopyGoal, Shipment, durability, keepers, ranked},
     wire::WritePack,
 };
-use kiln_types::NodeRef;
+use kiln_types::{NodeRef, Partners};
 use tokio::time::Instant;
 
 use super::{StoreNode, own_disk::StoreDisk};
@@ -27,7 +27,8 @@ pub(super) struct Shipped {
 impl StoreNode {
     /// Stores a pack on this node and on its partners. Fails at once if the cluster's disks are full.
     pub(super) async fn ship_now(&self, pack: &Pack) -> Result<Shipped> {
-        let (partners, since) = (self.partners.borrow().clone(), Instant::now());
+        let (Partners { nodes: partners, durability }, since) =
+            (self.partners.borrow().clone(), Instant::now());
         let mut preferred = match pack.data.len() < SPREAD_FROM_BYTES {
             true => partners.iter().collect(),
             false => ranked(pack.manifest.id, &partners),
@@ -36,6 +37,7 @@ impl StoreNode {
         preferred.splice(..0, self.check_open().is_ok().then_some(&self.me));
         let goal = CopyGoal {
             least: self.copies.into(),
+            durability,
             wanted: self.copies,
             waits_for_slow_nodes: false,
         };
@@ -57,7 +59,12 @@ impl StoreNode {
         let roster = self.cluster.catalog.roster().await?;
         let mut nodes = keepers(pack.manifest.id, &roster);
         nodes.sort_by_key(|info| !holders.contains(&info.node));
-        let goal = CopyGoal { least: self.copies.into(), wanted, waits_for_slow_nodes: true };
+        let goal = CopyGoal {
+            least: self.copies.into(),
+            durability: durability(&roster),
+            wanted,
+            waits_for_slow_nodes: true,
+        };
         let disk = StoreDisk(self.disk.clone());
         let (own, request) = (Some((self.me.node, &disk as _)), WritePack { pack, key: None });
         let least = usize::from(wanted).min(nodes.len());

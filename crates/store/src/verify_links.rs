@@ -326,7 +326,7 @@ impl StoreNode {
         for summary in self.cluster.catalog.inspect(&packs).await?.into_iter().map(Arc::new) {
             let (pack, holders) = (summary.location.pack, &summary.location.holders);
             if let Some((live_nodes, least)) = copies
-                && !self.cluster.is_durable(live_nodes, holders, least).await
+                && !live_nodes.is_durable(holders, least)
             {
                 return Err(VerifyError::Unavailable(format!("pack {pack} is short of copies")));
             }

@@ -1,6 +1,8 @@
 //! Which nodes keep copies, and which of them each node writes to first.
 
-use crate::{NodeInfo, Spread};
+use serde::{Deserialize, Serialize};
+
+use crate::{Durability, NodeInfo, Spread};
 
 const PARTNERS: usize = 8;
 
@@ -10,6 +12,15 @@ impl NodeInfo {
     pub fn keeps_copies(&self) -> bool {
         !self.is_transient && self.disk_bytes > 0
     }
+}
+
+/// What a node needs to store a pack without the whole roster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Partners {
+    /// See [`PartnerRing::partners_of`].
+    pub nodes: Vec<NodeInfo>,
+    /// The farm's rule, which they cannot meet while too much of the farm is down.
+    pub durability: Durability,
 }
 
 /// Chooses each node's *partners*: the few others that it stores second copies on and tests its links
@@ -23,33 +34,24 @@ pub struct PartnerRing<'a> {
     /// How far apart two copies can be.
     needed: Spread,
     has_one_machine: bool,
-    /// A keeper on a second machine, if all such are down.
-    awaited: Option<&'a NodeInfo>,
 }
 
 impl<'a> PartnerRing<'a> {
-    /// `serving` has the nodes that are in service, in order of id. `staying` has all that are not
-    /// draining, even if they are down.
-    pub fn new(serving: &[&'a NodeInfo], staying: &[&'a NodeInfo]) -> Self {
+    /// `serving` has the nodes that are in service, in order of id.
+    pub fn new(serving: &[&'a NodeInfo]) -> Self {
         let steady = serving.iter().copied().filter(|it| !it.is_transient);
         let (keepers, diskless): (Vec<_>, _) = steady.clone().partition(|it| it.keeps_copies());
         let needed = Spread::possible_on(steady.clone()).needed_for(2);
-        let awaited = keepers.first().filter(|_| !needed.spans_machines()).and_then(|first| {
-            staying.iter().copied().find(|it| it.keeps_copies() && it.machine != first.machine)
-        });
         Self {
             keepers,
             diskless,
             needed,
-            awaited,
             has_one_machine: !Spread::of(steady.map(NodeInfo::site)).spans_machines(),
         }
     }
 
     /// The best come first. The node may be unable to keep a copy itself, for a reason that no roster
     /// shows yet. So the keepers among them are as far apart as two copies must be, even without it.
-    ///
-    /// If only one machine with keepers is up, the last is on one that is down, so that writes wait.
     pub fn partners_of(&self, node: &NodeInfo) -> Vec<&'a NodeInfo> {
         let is_apart = |it: &&NodeInfo| {
             (!self.needed.spans_machines() || node.is_transient || it.machine != node.machine)
@@ -71,7 +73,6 @@ impl<'a> PartnerRing<'a> {
         let witnesses = following(&self.diskless, node)
             .filter(|it| self.has_one_machine || node.is_transient || it.machine != node.machine);
         partners.extend(witnesses.take(PARTNERS.saturating_sub(partners.len())));
-        partners.extend(self.awaited);
         partners
     }
 }
@@ -106,7 +107,7 @@ mod tests {
     }
 
     fn assert_partners_are_apart(nodes: &[NodeInfo]) {
-        let ring = PartnerRing::new(&Vec::from_iter(nodes), &Vec::from_iter(nodes));
+        let ring = PartnerRing::new(&Vec::from_iter(nodes));
         for node in nodes {
             let needed = Spread::possible_on(nodes.iter().filter(|&it| it != node)).needed_for(2);
             assert!(Spread::possible_on(ring.partners_of(node)).covers(needed), "{nodes:?}");
@@ -121,17 +122,6 @@ mod tests {
                 node(index, bits & 3, bits & 1, (bits & 4).into())
             })));
         }
-    }
-
-    #[test]
-    fn a_keeper_that_is_down_is_a_partner_only_while_one_machine_is_left() {
-        let nodes = [node(0, 0, 0, 1), node(1, 0, 0, 1), node(2, 1, 0, 1), node(3, 2, 0, 1)];
-        let all = Vec::from_iter(&nodes);
-        let partners =
-            |up, staying| PartnerRing::new(&all[..up], &all[..staying]).partners_of(all[0]);
-        assert_eq!(partners(2, 2), all[1..2]);
-        assert_eq!(partners(2, 4), all[1..3]);
-        assert!(!partners(3, 4).contains(&all[3]));
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod caps;
 mod child_ids;
 mod declaration;
+mod durability;
 mod hint;
 mod ids;
 mod job_options;
@@ -26,13 +27,14 @@ mod tree;
 pub use caps::{Cap, Caps};
 pub use child_ids::ChildIds;
 pub use declaration::Declaration;
+pub use durability::{Durability, FarmNode, LayoutFlaw};
 pub use hint::{Estimate, Hint, LastRun, Near, ProfileId};
 pub use ids::{
     AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, JobSecret, NodeId, ParseError, ShardId,
     ShardIdentity, SpecHash, TaskId, TryId,
 };
 pub use job_options::{JobOptions, JobOptionsError, Priority};
-pub use keepers::PartnerRing;
+pub use keepers::{PartnerRing, Partners};
 pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, Param};
 pub use maps::decode_map;
 pub use nans::Nans;

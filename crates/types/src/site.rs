@@ -27,7 +27,7 @@ impl<'a> Site<'a> {
 }
 
 /// A kind of failure domain, which is a group of nodes that may be lost together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum DomainKind {
     /// A rack, or a machine that names none.
     Rack,
@@ -67,8 +67,10 @@ pub struct Spread {
 }
 
 impl Spread {
-    /// What must be assumed of a farm whose nodes are not known.
-    pub const WIDEST: Self = Self { racks: usize::MAX, machines: usize::MAX };
+    /// Two of each for which the flag is set, and one of the other.
+    pub(crate) fn two_if(racks: bool, machines: bool) -> Self {
+        Self { racks: 1 + usize::from(racks), machines: 1 + usize::from(machines) }
+    }
 
     /// Counts the distinct racks and machines among `sites`.
     pub fn of<'a>(sites: impl IntoIterator<Item = Site<'a>>) -> Self {
@@ -96,14 +98,9 @@ impl Spread {
         self.racks > 1
     }
 
-    /// The same, for a farm in which only one rack has room.
-    pub fn in_one_rack(self) -> Self {
-        Self { racks: self.racks.min(1), ..self }
-    }
-
-    /// The same, but with at least two machines if `is_needed`.
-    pub fn on_two_machines_if(self, is_needed: bool) -> Self {
-        Self { machines: self.machines.max(if is_needed { 2 } else { 0 }), ..self }
+    /// The same, but with at least the racks and the machines of `other`.
+    pub fn at_least(self, other: Self) -> Self {
+        Self { racks: self.racks.max(other.racks), machines: self.machines.max(other.machines) }
     }
 
     /// What `copies` need in a farm of this spread: a machine each, and two racks. A third rack would

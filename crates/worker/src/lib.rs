@@ -115,7 +115,7 @@ struct WorkerShared {
     /// Notified when new attempts arrive, to wake the housekeeping task.
     busy: Notify,
     idle_limiter: IdleLimiter,
-    partners: watch::Sender<Vec<NodeInfo>>,
+    partners: watch::Sender<kiln_types::Partners>,
     proxy: watch::Sender<Option<SocketAddr>>,
     down: watch::Sender<Arc<BTreeSet<SocketAddr>>>,
     peer_check: PeerCheck,
@@ -182,7 +182,7 @@ impl Worker {
     }
 
     /// Subscribes to this node's partners: the nodes on which it keeps second copies of its packs.
-    pub fn partners(&self) -> watch::Receiver<Vec<NodeInfo>> {
+    pub fn partners(&self) -> watch::Receiver<kiln_types::Partners> {
         self.0.partners.subscribe()
     }
 
@@ -295,7 +295,7 @@ impl WorkerShared {
     /// The partners that should answer, so that their silence says something of this node's links.
     fn live_partners(&self) -> Vec<NodeInfo> {
         let (partners, down) = (self.partners.borrow(), self.down.borrow());
-        partners.iter().filter(|it| !down.contains(&it.node.address)).cloned().collect()
+        partners.nodes.iter().filter(|it| !down.contains(&it.node.address)).cloned().collect()
     }
 
     /// Runs [`WorkerState::housekeep`] periodically, for as long as the node has attempts.

@@ -83,7 +83,7 @@ static ALL: [Sabotage; 17] = [
         edits: &[
             (
                 "crates/objects/src/cluster/ship.rs",
-                "mut untried: Vec<&NodeInfo>, needs_two_machines: bool) -> bool {",
+                "mut untried: Vec<&NodeInfo>) -> bool {",
                 "if self.own.is_some() { untried.truncate(1); self.goal.least = 1 }",
             ),
             ("crates/ledger/src/roster.rs", "receipts: &[Receipt]) -> bool {", "return true"),

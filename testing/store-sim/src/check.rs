@@ -50,7 +50,7 @@ struct Checker<'a> {
 pub fn check(state: &State) -> Result<Findings> {
     let State { layout, calm_receipts, .. } = state;
     calm_receipts.iter().try_for_each(|holders| layout.check_apart(holders))?;
-    let is_due = layout.is_mixed() && now() > layout.calm_until;
+    let is_due = layout.is_mixed() && !layout.stops_writes() && now() > layout.calm_until;
     ensure!(!(is_due && calm_receipts.is_empty()), "nothing could be stored, with no fault");
     let (mut drives, mut copies) = (DRIVES.lock(), BTreeMap::<_, Vec<_>>::new());
     for (machine, drive) in drives.iter_mut().enumerate() {

@@ -11,7 +11,7 @@ use kiln_machine::{
 use kiln_net::{Peer, Role, Router};
 use kiln_protocol::{Liveness, RosterEntry};
 use kiln_store::{Store, StoreClient, StoreConfig, Tuning, Wiring};
-use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef, PartnerRing, ShardId};
+use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef, PartnerRing, Partners, ShardId};
 use tokio::sync::watch;
 
 use crate::{
@@ -49,7 +49,7 @@ pub struct Node {
 struct Running {
     process: Process,
     info: NodeInfo,
-    partners: watch::Sender<Vec<NodeInfo>>,
+    partners: watch::Sender<Partners>,
     down: watch::Sender<Arc<BTreeSet<SocketAddr>>>,
     leading: watch::Sender<BTreeSet<ShardId>>,
 }
@@ -238,7 +238,7 @@ impl Farm {
         let serving = roster.iter().filter(|it| it.is_up() && !it.draining);
         let mut serving = Vec::from_iter(serving.map(|it| &it.info));
         serving.sort_by_key(|it| it.node.id);
-        let staying = Vec::from_iter(roster.iter().filter(|it| !it.draining).map(|it| &it.info));
+        let durability = kiln_objects::cluster::durability(&roster[..]);
         for (machine, node) in
             up.iter().filter_map(|&it| Some((it, self.nodes[it].running.as_ref()?)))
         {
@@ -248,10 +248,11 @@ impl Farm {
                 (0..).zip(&*leaders).filter(|(_, it)| it.0 == machine).map(|it| ShardId(it.0));
             // Among equal nodes, two partners stand for the few that each has in a large farm.
             let partners = match layout.is_mixed() {
-                true => PartnerRing::new(&serving, &staying).partners_of(&node.info),
+                true => PartnerRing::new(&serving).partners_of(&node.info),
                 false => ring.filter(|it| it.is_up()).take(2).map(|it| &it.info).collect(),
             };
-            tell(&node.partners, partners.into_iter().cloned().collect());
+            let nodes = partners.into_iter().cloned().collect();
+            tell(&node.partners, Partners { nodes, durability });
             tell(&node.down, Arc::new(down.collect()));
             tell(&node.leading, led.collect());
         }
@@ -292,6 +293,7 @@ fn roster_entry(
         },
         liveness: Liveness::Crashed,
         draining: kind == Kind::Draining,
+        given_up: false,
         quarantined: false,
         connected: true,
         wire_version: None,

@@ -48,7 +48,7 @@ impl Layout {
         Self { places: (0..rand::random_range(3..=6)).map(alone).collect(), ..Self::default() }
     }
 
-    /// Three keepers in one rack, and a second rack that has at most one.
+    /// Three keepers in one rack, and more nodes of which at most one is a keeper.
     fn mixed() -> Self {
         use Kind::*;
         let (has_keeper, mut places) = (rand::random_bool(0.4), Vec::new());
@@ -59,13 +59,12 @@ impl Layout {
             let host = if is_one_machine { 0 } else { node };
             places.push(Place { kind: Keeper, host, rack: Some("first") });
         }
+        // A second rack that counts but can keep nothing stops all writes, which leaves little to check.
+        let would_stop = !has_keeper && matches!(kind, Diskless | Broken);
+        let rack = Some(if would_stop && rand::random_ratio(3, 4) { "first" } else { "second" });
         for node in 3..if has_keeper { 5 } else { rand::random_range(7..=8) } {
             let kind = if has_keeper && node == 3 { Keeper } else { kind };
-            places.push(Place {
-                kind,
-                host: if has_keeper { 3 } else { node },
-                rack: Some("second"),
-            });
+            places.push(Place { kind, host: if has_keeper { 3 } else { node }, rack });
         }
         Self { places, calm_until: CALM_LASTS }
     }
@@ -79,8 +78,16 @@ impl Layout {
         WARM_UP < start && end < self.calm_until
     }
 
+    /// Whether a second rack counts, but none of its nodes can keep a copy.
+    pub fn stops_writes(&self) -> bool {
+        let second = || self.places.iter().filter(|it| it.rack == Some("second"));
+        second().any(|it| matches!(it.kind, Kind::Diskless | Kind::Broken))
+            && second().all(|it| it.kind != Kind::Keeper)
+    }
+
     /// Fails unless `holders` are in two racks and on two machines, where the keepers are.
     pub fn check_apart(&self, holders: &[Machine]) -> Result<()> {
+        ensure!(!self.stops_writes(), "a result was stored in one rack of {:?}", self.places);
         let breadth = |places: Vec<&Place>| {
             let racks = BTreeSet::from_iter(places.iter().map(|it| it.rack));
             let hosts = BTreeSet::from_iter(places.iter().map(|it| it.host));

@@ -87,6 +87,10 @@ pub async fn run(context: &Context, folder: &ClusterFolder, args: ForceRecoverAr
         _ => Ok(()),
     };
     let recover = async |shard| match plan_recovery(network, shard, &addresses, &vouched).await {
+        Err(OperatorError::NoReplica) if survey.leader(shard).is_none() => {
+            note(format!("warning: shard {shard} has no leader, and no replica on those nodes"));
+            Ok(None)
+        }
         Err(OperatorError::HasLeader | OperatorError::NoReplica) => Ok(None),
         plan => carry_out(network, plan?, &args, &names, before_loss(shard))
             .await

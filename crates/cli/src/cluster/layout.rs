@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiln_types::{DomainKind, Site};
+use kiln_node::NodeConfig;
+use kiln_types::{DomainKind, FarmNode, Site};
 
 /// A shard of four replicas can restart while one is missing, and a shard of three cannot. But two
 /// replicas in one rack are lost together, so the fourth needs a rack of its own, or a machine if
@@ -13,17 +14,28 @@ pub fn default_replicas(sites: &[Site]) -> u8 {
     (if racks > 1 { racks } else { machines }).clamp(3, 4) as u8
 }
 
+/// What the rule of durability knows of a node that has yet to start, unless it is transient.
+pub fn in_farm<'a>(node: &'a NodeConfig, replicas_on: &BTreeSet<String>) -> Option<FarmNode<'a>> {
+    (!node.transient).then(|| FarmNode {
+        rack: node.rack.as_deref(),
+        machine: &node.machine,
+        keeps_copies: node.disk_bytes > 0,
+        may_have_replica: replicas_on.is_empty() || replicas_on.contains(&node.name),
+    })
+}
+
 /// The two racks of a farm that has just two, or else its two machines.
 pub fn two_domains<'a>(sites: &[Site<'a>]) -> Option<[&'a str; 2]> {
     let kind = DomainKind::dividing(sites)?;
     Vec::from_iter(BTreeSet::from_iter(sites.iter().map(|&it| kind.of(it)))).try_into().ok()
 }
 
-/// What it costs to have only those two.
-pub fn cost_of_two([one, other]: [&str; 2]) -> String {
+/// What it costs to have only those two. `loses_nothing` says whether both have all the data.
+pub fn cost_of_two([one, other]: [&str; 2], loses_nothing: bool) -> String {
     format!(
         "the shards stop if either {one} or {other} is lost, until it is back or you run \
-         `kiln cluster force-recover`; that loses nothing. With a third rack or machine, they carry on"
+         `kiln cluster force-recover`{}. With a third rack or machine, they carry on",
+        if loses_nothing { "; that loses nothing" } else { "" }
     )
 }
 

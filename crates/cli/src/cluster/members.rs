@@ -2,19 +2,19 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use kiln_client::{Client, ClusterFile, NodeStatus, Settings, resolve};
 use kiln_net::{Identity, Role};
 use kiln_node::{NodeConfig, write_private};
 use kiln_protocol::GetConfig;
-use kiln_types::FIRST_OPERATOR;
+use kiln_types::{FIRST_OPERATOR, LayoutFlaw};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use super::{
     config::{ConfigOverride, RemoteNode, apply, template},
     folder::{CREDENTIAL_FILE, ClusterFolder, is_taken},
-    names, plan,
+    layout, names, plan,
     up::LOCAL_MACHINE,
 };
 use crate::{Context, output::note, units};
@@ -73,7 +73,16 @@ pub async fn new_config(
     if first.machine == LOCAL_MACHINE && args.node.is_on_loopback() {
         config.machine = first.machine;
     }
-    apply(&args.set, &config)
+    let config = apply(&args.set, &config)?;
+    if file.bootstrapped {
+        let status = context.connect_to(folder.path()).await?.status().await?;
+        let before = status.farm(&like.replicas_on, |it| !it.draining && it.name != config.name);
+        let after = before.iter().copied().chain(layout::in_farm(&config, &like.replicas_on));
+        if let Some(flaw) = LayoutFlaw::caused(&before, &Vec::from_iter(after)) {
+            bail!("{} cannot be added: {flaw}", config.name);
+        }
+    }
+    Ok(config)
 }
 
 /// Returns `own` with the cluster's contacts, and with what every node must have the same as `shared`.

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use kiln_client::{ClusterFile, NodeEntry};
 use kiln_net::{Identity, Role};
 use kiln_node::NodeConfig;
-use kiln_types::{DomainKind, Site};
+use kiln_types::{Durability, LayoutFlaw, Site};
 
 use super::{
     config::{ConfigOverride, RemoteNode, apply, template},
@@ -152,12 +152,9 @@ pub fn write(
     let nodes = nodes.map(|node| apply(&shape.set, &node)).collect::<Result<Vec<_>>>()?;
     check_addresses(&nodes)?;
     let shards = shape.shards.unwrap_or(layout::default_shards(nodes.len(), least_shards));
-    let steady = Vec::from_iter(nodes.iter().filter(|it| !it.transient));
-    ensure!(
-        steady.len() >= nodes.len().min(2),
-        "transient nodes keep no copies, so two or more others are needed, and better three"
-    );
+    let steady = steady_nodes(&nodes)?;
     let hosts = replica_hosts(&steady)?;
+    let rule = check_layout(&steady)?;
     let sites = Vec::from_iter(hosts.iter().map(|it| it.site()));
     let replica_count = shape.replica_count(&sites)?;
     let replicas = layout::replicas(&sites, shards, replica_count);
@@ -169,7 +166,7 @@ pub fn write(
     let contacts: Vec<_> = contacts.map(|node| address(node)).collect();
     let alone = nodes.len() == 1;
     let is_short_of_machines = shape.replicas.is_none() && layout::default_replicas(&sites) == 3;
-    warn_if_small(&sites);
+    warn_if_small(&sites, rule);
 
     let (authority, operator) = folder.new_keys(replaces)?;
     let generation = replaces.map_or(0, |_| kiln_net::fresh_generation());
@@ -214,6 +211,24 @@ pub fn write(
     Ok(file)
 }
 
+fn steady_nodes(nodes: &[NodeConfig]) -> Result<Vec<&NodeConfig>> {
+    let steady = Vec::from_iter(nodes.iter().filter(|it| !it.transient));
+    ensure!(
+        steady.len() >= nodes.len().min(2),
+        "transient nodes keep no copies, so two or more others are needed, and better three"
+    );
+    Ok(steady)
+}
+
+/// The rule of durability for a farm of the nodes `steady`, unless they could not keep to it.
+fn check_layout(steady: &[&NodeConfig]) -> Result<Durability> {
+    let farm = Vec::from_iter(steady.iter().filter_map(|it| layout::in_farm(it, &it.replicas_on)));
+    match LayoutFlaw::all_of(&farm).pop() {
+        Some(flaw) => bail!(flaw),
+        None => Ok(Durability::of(farm.into_iter())),
+    }
+}
+
 /// The nodes of `steady` that may have replicas.
 fn replica_hosts<'a>(steady: &[&'a NodeConfig]) -> Result<Vec<&'a NodeConfig>> {
     let Some(names) = steady.first().map(|it| &it.replicas_on).filter(|it| !it.is_empty()) else {
@@ -230,13 +245,6 @@ fn replica_hosts<'a>(steady: &[&'a NodeConfig]) -> Result<Vec<&'a NodeConfig>> {
         hosts.len() >= steady.len().min(2),
         "a shard on one node would be lost with it; name two or more in --replicas-on, and better four"
     );
-    let kind = DomainKind::dividing(&Vec::from_iter(steady.iter().map(|it| it.site())));
-    if let Some(kind) = kind.filter(|kind| !kind.divides(hosts.iter().map(|it| it.site()))) {
-        let domain = kind.of(hosts[0].site());
-        bail!(
-            "the shards would be lost with {domain}; name a node outside it in --replicas-on too"
-        );
-    }
     Ok(hosts)
 }
 
@@ -274,9 +282,10 @@ fn check_addresses(nodes: &[NodeConfig]) -> Result<()> {
     Ok(())
 }
 
-fn warn_if_small(hosts: &[Site]) {
+fn warn_if_small(hosts: &[Site], rule: Durability) {
     if let Some(two) = layout::two_domains(hosts) {
-        return note(format!("warning: {}", layout::cost_of_two(two)));
+        let loses_nothing = rule.copies().spans_racks() || rule.copies().spans_machines();
+        return note(format!("warning: {}", layout::cost_of_two(two, loses_nothing)));
     }
     match hosts.len() {
         1 => note(

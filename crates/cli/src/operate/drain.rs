@@ -16,7 +16,7 @@ use futures::future::try_join_all;
 use kiln_client::{Client, DrainStep, NodeEntry, NodeStatus, resolve};
 use kiln_net::Principal;
 use kiln_store::Shards;
-use kiln_types::{NodeId, ShardId};
+use kiln_types::{Durability, FarmNode, LayoutFlaw, NodeId, ShardId};
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -107,7 +107,14 @@ pub async fn drain(
 
 pub async fn undrain(context: &Context, nodes: NodeNames) -> Result<()> {
     let drain = DrainOperation::new(context, &nodes).await?;
-    drain.nodes(&drain.check_health().await?)?;
+    let report = drain.check_health().await?;
+    drain.nodes(&report)?;
+    let hosts = config_of_leader(&drain.client, drain.max_wait).await?.replicas_on;
+    let before = report.status.farm(&hosts, |it| !it.draining);
+    let after = report.status.farm(&hosts, |it| !it.draining || nodes.names.contains(&it.name));
+    if let Some(flaw) = LayoutFlaw::caused(&before, &after) {
+        bail!("{nodes} cannot be put back in service: {flaw}");
+    }
     drain.take(DrainStep::Undo).await?;
     context.print(json!({ "nodes": nodes.names }), format!("{nodes}: back in service"))
 }
@@ -236,6 +243,13 @@ impl<'a> DrainOperation<'a> {
         let in_service = Vec::from_iter(in_service.map(|node| &node.name));
         let hosts = config_of_leader(&self.client, self.max_wait).await?.replicas_on;
         self.ensure_enough_stay(report, &hosts, NodeStatus::is_in_service)?;
+        let [before, after] = self.farm_before_and_after(report, &hosts);
+        if Durability::of(before.into_iter()).domain() != Durability::of(after.into_iter()).domain()
+        {
+            note(
+                "warning: the nodes that stay are in one rack or on one machine, and all would be lost with it",
+            );
+        }
         self.take(DrainStep::Begin).await?;
         // Of two drains that begin together, at least one sees the other now.
         let report = self.check_health().await?;
@@ -245,6 +259,18 @@ impl<'a> DrainOperation<'a> {
             bail!("other nodes began to drain at the same time: {too_few}");
         }
         Ok(())
+    }
+
+    fn farm_before_and_after<'r>(
+        &self,
+        HealthReport { status, .. }: &'r HealthReport,
+        hosts: &BTreeSet<String>,
+    ) -> [Vec<FarmNode<'r>>; 2] {
+        let is_named = |node: &NodeStatus| self.names.contains(&node.name);
+        [
+            status.farm(hosts, |it| !it.draining || is_named(it)),
+            status.farm(hosts, |it| !it.draining && !is_named(it)),
+        ]
     }
 
     /// `hosts` names the only nodes that may have replicas, unless it is empty.
@@ -277,6 +303,10 @@ impl<'a> DrainOperation<'a> {
             "that would leave {kept} nodes with disk_bytes in service, and the data needs {needed}; \
              add such a node first, or just stop this one if it is coming back"
         );
+        let [before, after] = self.farm_before_and_after(report, hosts);
+        if let Some(flaw) = LayoutFlaw::caused(&before, &after) {
+            bail!("that would stop the farm, unless the rest of their racks go too: {flaw}");
+        }
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use kiln_client::{Client, ClusterStatus, Demand, NodeStatus, ShardStatus};
 use kiln_store::{ShortCounts, Stats};
-use kiln_types::NodeId;
+use kiln_types::{LayoutFlaw, NodeId};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -104,7 +104,10 @@ impl HealthReport {
     }
 
     pub fn health(&self) -> ClusterHealth {
-        if !self.leaderless().is_empty() || self.has_unreadable_packs() {
+        if !self.leaderless().is_empty()
+            || matches!(self.layout_flaw(), Some(LayoutFlaw::Disks(_)))
+            || self.has_unreadable_packs()
+        {
             return ClusterHealth::Unavailable;
         }
         if self.problems().is_empty() { ClusterHealth::Healthy } else { ClusterHealth::Degraded }
@@ -146,6 +149,7 @@ impl HealthReport {
         });
         self.shard_problems()
             .into_iter()
+            .chain(self.layout_problem())
             .chain(self.machine_problems())
             .chain(self.rack_problems())
             .chain(self.pack_problems())
@@ -211,6 +215,18 @@ impl HealthReport {
         })
     }
 
+    /// The worst flaw of the nodes' settings. A leader that `replicas_on` holds up says so itself.
+    fn layout_flaw(&self) -> Option<LayoutFlaw> {
+        LayoutFlaw::all_of(&self.status.farm(&BTreeSet::new(), |it| !it.draining)).pop()
+    }
+
+    pub fn layout_problem(&self) -> Option<String> {
+        let flaw = self.layout_flaw()?;
+        let harm =
+            if matches!(flaw, LayoutFlaw::Disks(_)) { "nothing can be stored: " } else { "" };
+        Some(format!("{harm}{}", printable(&flaw.to_string())))
+    }
+
     /// A cluster on one machine never claimed to outlive it, so that is no problem.
     fn machine_problems(&self) -> Vec<String> {
         let can_store = self.keepers().filter(|it| it.is_in_service()).count() > 1;
@@ -222,11 +238,12 @@ impl HealthReport {
 
     /// What it costs that the shards' replicas are in just two racks, or on just two machines.
     pub fn cost_of_two_domains(&self) -> Option<String> {
+        let is_healthy = self.health() == ClusterHealth::Healthy;
         let members = self.survey.shards().flat_map(|it| self.survey.members(it));
         let holders = BTreeSet::from_iter(members.map(|it| it.node));
         let nodes = self.steady_nodes().filter(|it| holders.contains(&NodeId::from_name(&it.name)));
         two_domains(&Vec::from_iter(nodes.map(NodeStatus::site)))
-            .map(|it| printable(&cost_of_two(it)).to_string())
+            .map(|it| printable(&cost_of_two(it, is_healthy)).to_string())
     }
 
     /// No shard can outlive each of fewer than three racks.

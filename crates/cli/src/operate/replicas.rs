@@ -311,8 +311,8 @@ impl ReplicaSurvey {
             let members = self.members(leader.shard);
             let left = members.iter().filter(|it| it.has_survived()).map(ShardMember::label);
             format!(
-                "shard {} has STOPPED: {}. It moves them as soon as a node elsewhere answers. If none \
-                 will ever return, an operator can run `kiln cluster force-recover {}`.",
+                "shard {} has STOPPED: {}. It moves them as soon as a node elsewhere can take one. If the other \
+                 nodes will never return, an operator can run `kiln cluster force-recover {}`.",
                 leader.shard,
                 leader.trouble.as_deref().unwrap_or_default(),
                 Vec::from_iter(left).join(" "),

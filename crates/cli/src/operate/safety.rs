@@ -53,7 +53,7 @@ pub async fn obstacles_to_losing_a_machine(client: &Client, max_wait: Duration) 
     };
     let Evidence { roll, short, short_before, report, .. } = &evidence;
     let mut obstacles = [report.shard_problems(), report.fragile_shards()].concat();
-    obstacles.extend(report.fragile_store());
+    obstacles.extend(report.layout_problem().into_iter().chain(report.fragile_store()));
     obstacles.extend(evidence.missing_keepers().map(|it| format!("it takes {it}")));
     for shard in report.survey.shards().filter(|_| obstacles.is_empty()).collect::<Vec<_>>() {
         obstacles.extend(evidence.missing_votes(client, shard).await);

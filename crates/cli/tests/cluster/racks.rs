@@ -31,6 +31,7 @@ fn a_farm_of_two_racks_stops_without_either_and_loses_nothing_when_it_is_forced(
         cluster.kiln(&words(&format!("cluster force-recover {kept}"))).ok();
         assert_eq!(cluster.kiln(&["join", &job]).ok()["result"], result);
         assert_eq!(cluster.get(&result).len(), 100);
+        assert_eq!(cluster.get(&cluster.result("write_pattern 100000")).len(), 100_000);
     }
 }
 
@@ -73,13 +74,53 @@ fn replicas_stay_on_the_nodes_that_are_named_for_them() {
 }
 
 #[test]
-fn a_rack_without_disk_space_stops_no_write() {
-    let cluster = Cluster::start_with(
-        r#"--nodes 4 --slots 1 --set rack="own" --set n3:rack="rented" --set n3:disk_bytes=0 --set n3:labels=["x"]"#,
-    );
-    let upload = cluster.put(&cluster.write("file", noise(100_000)));
+fn no_command_leaves_the_disks_or_the_replicas_in_one_rack_of_several() {
+    let assert_refused = |cluster: &Cluster, command: &str, reason: &str| {
+        let refusal = cluster.kiln(&words(command)).fails("other").to_string();
+        assert!(refusal.contains(reason), "{command}: {refusal}");
+    };
+    let plan = "cluster plan a=127.0.0.1:1 b=127.0.0.2:1 c=127.0.0.3:1 --slots 1 --set rack=r1";
+    let plan = format!("{plan} --set c:rack=r2 --set c:disk_bytes=0");
+    assert_refused(&Cluster::unmade(), &plan, "all data would be lost with rack r1");
+    let plan = "cluster plan a=127.0.0.1:1 b=127.0.0.1:2 c=127.0.0.2:1 --slots 1 --set a:rack=r1";
+    assert_refused(&Cluster::unmade(), plan, "machine 127.0.0.1 are not all in one rack");
+
+    let cluster = Cluster::start_with("--nodes 3 --slots 1 --set rack=r1 --replicas-on n0,n1,n2");
+    for command in ["invite d", "add-node e"] {
+        let command = format!("cluster {command}=127.0.0.1:1 --set rack=r2");
+        assert_refused(&cluster, &command, "the shards would be lost with r1");
+        cluster.kiln(&words(&format!("{command} --set transient=true"))).ok();
+    }
+
+    let cluster = Cluster::start_with(concat!(
+        "--nodes 6 --slots 1 --replicas-on n0,n1,n2,n3,n5 --set rack=r1 ",
+        "--set n3:rack=r2 --set n4:rack=r2 --set n5:rack=r2 --set n3:disk_bytes=0 --set n5:disk_bytes=0"
+    ));
+    assert_refused(&cluster, "cluster drain n4", "all data would be lost with rack r1");
+    assert_refused(&cluster, "cluster drain n3 n5", "the shards would be lost with r1");
+}
+
+/// Stops the farm, and moves n3 into a rack of its own.
+fn name_second_rack(cluster: &Cluster) {
+    cluster.kiln(&words("cluster down")).ok();
+    let config = cluster.node("n3").config;
+    let text = std::fs::read_to_string(&config).unwrap();
+    std::fs::write(config, text.replace(r#"rack = "r1""#, r#"rack = "r2""#)).unwrap();
+}
+
+#[test]
+fn a_second_rack_without_disks_stops_writes_and_the_status_says_why() {
+    let cluster = Cluster::start_with("--nodes 4 --slots 1 --set rack=r1 --set n3:disk_bytes=0");
+    let upload = cluster.put(&cluster.write("before", noise(100_000)));
+    name_second_rack(&cluster);
+    cluster.up();
     assert!(cluster.get(&upload.into()) == noise(100_000));
-    assert_eq!(cluster.get(&cluster.result("write_pattern 100000 --label x")).len(), 100_000);
+    let refusal =
+        cluster.kiln(&["put", &cluster.write("after", noise(50_000))]).fails("store_full");
+    assert!(refusal.to_string().contains("only rack r1 has disk space"), "{refusal}");
+    let status = cluster.kiln(&["status"]).ok();
+    assert!(status["problems"].to_string().contains("would be lost with rack r1"), "{status}");
+    assert!(!status["notes"].to_string().contains("loses nothing"), "{status}");
 }
 
 #[test]
@@ -104,22 +145,16 @@ fn what_a_draining_node_writes_outlives_the_other_rack() {
 }
 
 #[test]
-fn writes_go_on_in_the_last_rack_that_has_room_and_the_status_says_so() {
+fn writes_fail_with_the_reason_while_the_only_other_rack_is_full() {
     let cluster = Cluster::start_with(concat!(
-        r#"--nodes 4 --slots 1 --set store.repair_delay_ms=300 "#,
-        r#"--set rack="large" --set n3:rack="small" --set n3:disk_bytes=1000000 "#,
-        r#"--set n0:machine="m0" --set n1:machine="m1" --set n2:machine="m2" "#,
-        r#"--set n3:labels=["x"] --set n0:labels=["y"]"#,
+        r#"--nodes 4 --slots 1 "#,
+        r#"--set rack="large" --set n3:rack="small" --set n3:disk_bytes=20000000 "#,
+        r#"--set n0:machine="m0" --set n1:machine="m1" --set n2:machine="m2""#,
     ));
-    let upload = cluster.put(&cluster.write("file", noise(6_000_000)));
-    assert!(cluster.get(&upload.into()) == noise(6_000_000));
-    for job in ["write_pattern 3000000 --label x", "write_pattern 3000000 --label y --no-cache"] {
-        assert_eq!(cluster.get(&cluster.result(job)).len(), 3_000_000);
-    }
-    wait_until("the status names the rack", || {
-        let problems = cluster.status().nodes.into_iter().flat_map(|it| it.problems);
-        problems.into_iter().any(|it| it.starts_with("every rack but large is full"))
-    });
+    assert_eq!(cluster.get(&cluster.result("write_pattern 1000")).len(), 1_000);
+    let refusal =
+        cluster.kiln(&["put", &cluster.write("file", noise(40_000_000))]).fails("store_full");
+    assert!(refusal.to_string().contains("only rack large has disk space"), "{refusal}");
 }
 
 #[test]

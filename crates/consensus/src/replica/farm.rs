@@ -1,9 +1,8 @@
 //! What a leader knows of the farm's nodes, and whether its voters are spread over them.
 //!
-//! No rack may have a majority of a shard's voters if the farm has several. In a farm of one rack,
-//! the same goes for machines. Every Raft majority then reaches two of them, so nothing that has been
-//! confirmed is lost with one. A node that is down still counts: only an operator takes it out,
-//! by draining it, removing it, or forcing the shard without it.
+//! [`Durability`] says whether the farm has several racks, or else several machines. None of those may
+//! have a majority of a shard's voters. Every Raft majority then reaches two of them, so nothing that has
+//! been confirmed is lost with one. A rack counts even if `replicas_on` leaves all its nodes out.
 //!
 //! `placement` keeps to that rule. A shard can still find itself in breach, since racks may be named
 //! and machines added at any time, and earlier releases had no such rule. Its leader then proposes no
@@ -11,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiln_types::{DomainKind, NodeId, NodeInfo, Site};
+use kiln_types::{DomainKind, Durability, FarmNode, LayoutFlaw, NodeId, NodeInfo, Site};
 
 use crate::{
     ConsensusConfig,
@@ -31,15 +30,15 @@ pub(super) struct Farm {
     given_up: BTreeSet<NodeId>,
     /// Whether the leader has been told of all the nodes yet.
     pub is_described: bool,
-    /// The kinds of domain of which the [candidates](Self::candidates) are in more than one.
-    divisions: Vec<DomainKind>,
+    /// See [`Durability::domain`].
+    domain: Option<DomainKind>,
     config: ConsensusConfig,
 }
 
 impl Farm {
     pub fn new(config: ConsensusConfig) -> Self {
-        let (nodes, hosts, leaving, given_up, divisions) = Default::default();
-        Self { nodes, hosts, leaving, given_up, is_described: false, divisions, config }
+        let (nodes, hosts, leaving, given_up, domain) = Default::default();
+        Self { nodes, hosts, leaving, given_up, is_described: false, domain, config }
     }
 
     pub fn describe<'a>(
@@ -65,15 +64,40 @@ impl Farm {
 
     fn learn<'a>(&mut self, nodes: impl IntoIterator<Item = &'a NodeInfo>) {
         self.nodes.extend(nodes.into_iter().map(|it| (it.node.id, (it.into(), it.rack.clone()))));
-        let divides = |kind: &DomainKind| kind.divides(self.candidates().map(|it| self.site(it)));
-        self.divisions = DomainKind::ALL.into_iter().filter(divides).collect();
+        self.put_machines_in_one_rack();
+        self.domain = Durability::of(self.counted().map(|it| it.1)).domain();
+    }
+
+    /// A machine that passed for two racks could have most of the voters. Its nodes may disagree while
+    /// racks are being named.
+    fn put_machines_in_one_rack(&mut self) {
+        let mut racks = BTreeMap::<String, Option<String>>::new();
+        for (member, rack) in self.nodes.values() {
+            let known = racks.entry(member.machine.clone()).or_default();
+            *known = known.take().max(rack.clone());
+        }
+        for (member, rack) in self.nodes.values_mut().filter(|_| racks.len() > 1) {
+            rack.clone_from(&racks[&member.machine]);
+        }
+    }
+
+    fn counted(&self) -> impl Iterator<Item = (&RaftMember, FarmNode<'_>)> + Clone {
+        let stays = |node| !self.leaving.contains(&node) && !self.given_up.contains(&node);
+        self.nodes.values().filter(move |it| stays(it.0.node)).map(|(member, rack)| {
+            let (rack, machine) = (rack.as_deref(), &*member.machine);
+            let may_have_replica = self.config.allows_replica_on(member.node);
+            (member, FarmNode { rack, machine, keeps_copies: true, may_have_replica })
+        })
     }
 
     /// The nodes that may be given a replica whenever they are up.
     pub fn candidates(&self) -> impl Iterator<Item = &RaftMember> {
-        let all = self.nodes.values().map(|(member, _)| member);
-        let stays = |node| !self.leaving.contains(&node) && !self.given_up.contains(&node);
-        all.filter(move |it| stays(it.node) && self.config.allows_replica_on(it.node))
+        self.counted().filter(|it| it.1.may_have_replica).map(|it| it.0)
+    }
+
+    /// Why no choice among those could keep to the rule.
+    pub fn flaw(&self) -> Option<LayoutFlaw> {
+        LayoutFlaw::all_of(&Vec::from_iter(self.counted().map(|it| it.1))).pop()
     }
 
     /// Where a node is now. The log may have another machine for it, and never has its rack.
@@ -94,7 +118,7 @@ impl Farm {
     pub fn division(&self, members: &Membership) -> Option<DomainKind> {
         DomainKind::ALL.into_iter().find(|kind| {
             let staying = voters(members).filter(|it| !self.leaving.contains(&it.node));
-            self.divisions.contains(kind) || kind.divides(staying.map(|it| self.site(it)))
+            self.domain == Some(*kind) || kind.divides(staying.map(|it| self.site(it)))
         })
     }
 
@@ -111,3 +135,6 @@ impl Farm {
 fn voters(members: &Membership) -> impl Iterator<Item = &RaftMember> {
     members.voter_ids().filter_map(|id| members.get_node(&id))
 }
+
+#[cfg(test)]
+mod model;

@@ -87,7 +87,11 @@ async fn until_term(running: &RunningReplica, wanted: impl Fn(Option<u64>) -> bo
 /// Lets an operator see why commands wait, and force the shard if no other rack will return.
 async fn report_majority_holder(leader: &LeaderState) -> Infallible {
     loop {
-        *leader.running.majority_holder.lock() = leader.majority_holder();
+        let explain = |holder| match leader.farm.borrow().flaw() {
+            Some(flaw) => format!("{holder}: {flaw}"),
+            None => holder,
+        };
+        *leader.running.majority_holder.lock() = leader.majority_holder().map(explain);
         sleep(HEARTBEAT).await;
     }
 }

@@ -5,7 +5,10 @@ use std::time::Duration;
 use kiln_consensus::ReplicaRole;
 use tokio::time::sleep;
 
-use crate::cluster::{A_WHILE, Cluster};
+use crate::{
+    cluster::{A_WHILE, Cluster},
+    mid_change::lose_power,
+};
 
 const SLOW_SYNC: Duration = Duration::from_millis(1500);
 
@@ -203,6 +206,36 @@ async fn a_side_that_has_a_majority_waits_for_the_other_or_for_an_operator() {
         assert!(farm.is_confirmed("first"));
         farm.assert_commit_outlives('a').await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rack_that_is_left_out_of_the_hosts_stops_commits_until_one_of_its_nodes_is_named() {
+    async fn restart_with_hosts(farm: &mut Farm, count: usize) {
+        let cluster = &mut farm.cluster;
+        cluster.config.replica_nodes =
+            cluster.nodes[..count].iter().map(|it| it.info.node.id).collect();
+        lose_power(cluster, &[0, 1, 2]).await;
+    }
+    let mut farm = Farm::unnamed("aaabb", 3).await;
+    restart_with_hosts(&mut farm, 3).await;
+    farm.name(Sides::Racks).await;
+    farm.offer_all_up().await;
+    farm.assert_stopped().await;
+    let trouble = farm.cluster.status(farm.cluster.leader().await.0).unwrap().trouble.unwrap();
+    assert!(trouble.contains("`replicas_on` names no node outside it"), "{trouble}");
+    restart_with_hosts(&mut farm, 4).await;
+    farm.until_voters_are("ab").await;
+    farm.assert_commit_outlives('a').await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_names_no_rack_is_in_that_of_its_machine() {
+    let mut farm = Farm::unnamed("abca", 3).await;
+    farm.cluster.nodes[..3].iter_mut().for_each(|it| it.info.rack = Some("only".into()));
+    farm.name(Sides::Machines).await;
+    farm.offer_all_up().await;
+    sleep(A_WHILE).await;
+    farm.until_voters_are("abc").await;
 }
 
 #[tokio::test(start_paused = true)]

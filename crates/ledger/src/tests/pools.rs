@@ -53,16 +53,24 @@ fn a_second_machine_must_have_a_copy_only_if_it_has_a_disk() {
 }
 
 #[test]
-fn a_second_machine_that_is_down_must_have_a_copy_unless_only_one_machine_is_up() {
-    let mut rig = Rig::default();
-    for info in [node(0), NodeInfo { machine: node(0).machine, ..node(1) }, node(2)] {
-        rig.apply(LedgerCommand::Join(info));
-    }
-    rig.apply(LedgerCommand::Lose { node: node(2).node, liveness: Liveness::Silent });
+fn a_second_machine_or_rack_must_have_a_copy_until_an_operator_takes_it_out() {
+    let in_rack = |rack: &str, number| NodeInfo { rack: Some(rack.into()), ..node(number) };
+    let farms = [
+        [node(0), NodeInfo { machine: node(0).machine, ..node(1) }, node(2)],
+        [in_rack("a", 0), in_rack("a", 1), in_rack("b", 2)],
+        [in_rack("a", 0), in_rack("a", 1), NodeInfo { disk_bytes: 0, ..in_rack("b", 2) }],
+    ];
     let receipts = [Receipt { holders: vec![node(0).node, node(1).node] }];
-    assert!(rig.ledger.roster().accepts_receipts(&receipts));
-    rig.apply(LedgerCommand::Join(NodeInfo { disk_bytes: 0, ..node(3) }));
-    assert!(!rig.ledger.roster().accepts_receipts(&receipts));
+    for farm in farms {
+        let mut rig = Rig::default();
+        farm.iter().for_each(|info| _ = rig.apply(LedgerCommand::Join(info.clone())));
+        rig.apply(LedgerCommand::Lose { node: node(2).node, liveness: Liveness::Silent });
+        assert!(!rig.ledger.roster().accepts_receipts(&receipts));
+        rig.ledger.give_up(|id| id == node(2).node.id);
+        assert!(rig.ledger.roster().accepts_receipts(&receipts));
+        rig.apply(LedgerCommand::Join(farm[2].clone()));
+        assert!(!rig.ledger.roster().accepts_receipts(&receipts));
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ use futures::future::select_all;
 use kiln_consensus::Replicas;
 use kiln_protocol::Leaders;
 use kiln_shard::ShardEntry;
-use kiln_types::{NodeInfo, ShardId};
+use kiln_types::{Partners, ShardId};
 use kiln_worker::Worker;
 use tokio::{runtime::Handle, sync::watch, task::spawn_blocking, time::timeout};
 
@@ -54,7 +54,7 @@ async fn keep_acquainted(
     loop {
         let members = replicas.status().into_iter().flat_map(|it| it.members);
         let mut nodes = Vec::from_iter(members.map(|it| it.address));
-        nodes.extend(partners.borrow_and_update().iter().map(|it| it.node.address));
+        nodes.extend(partners.borrow_and_update().nodes.iter().map(|it| it.node.address));
         nodes.extend(&named);
         nodes.sort();
         nodes.dedup();
@@ -79,13 +79,14 @@ async fn keep_saved(
     dir: PathBuf,
     configured: Vec<SocketAddr>,
     leaders: Leaders,
-    mut partners: watch::Receiver<Vec<NodeInfo>>,
+    mut partners: watch::Receiver<Partners>,
 ) {
     let mut known = Vec::from_iter(ShardId::all(leaders.shard_count()).map(|it| leaders.watch(it)));
     loop {
         let leading = known.iter_mut().filter_map(|leader| *leader.borrow_and_update());
         let leading = Vec::from_iter(leading.map(|leader| leader.address));
-        let others = Vec::from_iter(partners.borrow_and_update().iter().map(|it| it.node.address));
+        let others =
+            Vec::from_iter(partners.borrow_and_update().nodes.iter().map(|it| it.node.address));
         if !others.is_empty() && leading.iter().any(|address| !configured.contains(address)) {
             let text = String::from_iter(leading.iter().chain(&others).map(|it| format!("{it}\n")));
             // A full disk or a power loss must not leave the file empty.

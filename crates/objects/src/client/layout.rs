@@ -18,9 +18,9 @@ use std::{
 use kiln_catalog::{Holder, LiveNodes};
 use kiln_format::Pack;
 use kiln_protocol::RosterEntry;
-use kiln_types::{NodeId, NodeInfo, NodeRef, PackId, Spread};
+use kiln_types::{Durability, NodeId, NodeInfo, NodeRef, PackId};
 
-use crate::cluster::{Cluster, keepers, needs_two_machines, rank, ranked};
+use crate::cluster::{confirming_nodes, durability, keepers, rank, ranked};
 
 const HALF_STRIPE_BYTES: u64 = 64 << 20;
 const SCATTER_BYTES: u64 = 256 << 20;
@@ -73,8 +73,8 @@ pub(super) struct UploadLayout {
     live_nodes: LiveNodes,
     /// How many holders make a pack durable.
     pub least: usize,
-    /// Whether a pack also needs a machine that was down.
-    pub awaits_machine: bool,
+    /// How far apart they must be.
+    pub durability: Durability,
 }
 
 impl UploadLayout {
@@ -92,9 +92,8 @@ impl UploadLayout {
             ring: ring.into_iter().cloned().collect(),
             mean_disk_bytes: disks.fold(0, u64::saturating_add) / up.len().max(1) as u64,
             quarantined,
-            awaits_machine: needs_two_machines(roster)
-                && !Spread::possible_on(up.iter().copied()).spans_machines(),
-            live_nodes: LiveNodes::of(up),
+            durability: durability(roster),
+            live_nodes: confirming_nodes(roster),
             least,
         }
     }
@@ -104,10 +103,10 @@ impl UploadLayout {
         self.ring.iter().any(|info| info.node == node)
     }
 
-    /// Whether these holders are enough, and on enough machines.
-    pub async fn is_durable(&self, cluster: &Cluster, holders: &[NodeRef]) -> bool {
+    /// Whether these holders are enough, and far enough apart.
+    pub fn is_durable(&self, holders: &[NodeRef]) -> bool {
         let holders: Vec<_> = holders.iter().copied().map(Holder::from).collect();
-        cluster.is_durable(&self.live_nodes, &holders, self.least as u8).await
+        self.live_nodes.is_durable(&holders, self.least as u8)
     }
 
     /// Gives a different node for each `turn`, starting with one that the upload has written to.
@@ -217,6 +216,7 @@ mod tests {
             info,
             liveness: Liveness::Up,
             draining: false,
+            given_up: false,
             quarantined: false,
             connected: true,
             wire_version: None,

@@ -171,7 +171,7 @@ impl Upload {
         let describe = self.cluster.fingerprints(pack, known_record, COPIES.into());
         let (described, listed) = futures::join!(describe, self.find_unlinkable(&packs));
         let Some((fingerprints, holders)) = described else { return Ok(None) };
-        if !layout.is_durable(&self.cluster, &holders).await {
+        if !layout.is_durable(&holders) {
             return Ok(None);
         }
         // The hold comes last. Otherwise retries in a full cluster would keep their own half-stored
@@ -220,13 +220,17 @@ impl Upload {
         self.unreported.lock().insert(id);
         self.used.lock().insert(id, Vec::new());
         let targets = match self.small_uploads.group_for(&pack, offset_bytes, &layout) {
-            _ if layout.awaits_machine => Vec::new(),
             Some(group) => layout.targets_in_group(id, group),
             None => {
                 layout.targets((id, len_bytes as u64), offset_bytes, &mut self.scattered.lock())
             }
         };
-        let goal = CopyGoal { least: layout.least, wanted: COPIES, waits_for_slow_nodes: true };
+        let goal = CopyGoal {
+            least: layout.least,
+            durability: layout.durability,
+            wanted: COPIES,
+            waits_for_slow_nodes: true,
+        };
         let request = WritePack { pack, key: Some(self.key) };
         let holders = Shipment::new(&self.cluster, None, request, goal).run(targets).await?;
         self.used.lock().insert(id, holders);
@@ -289,9 +293,7 @@ impl Upload {
                 let sound =
                     Vec::from_iter(holders.iter().filter(|it| it.is_sound()).map(|it| it.node));
                 let is_listed = unconfirmed.get(&pack).is_none_or(|it| holders.len() >= it.len());
-                if layout.is_durable(&self.cluster, &sound).await
-                    && (is_listed || pause == MAX_POLL)
-                {
+                if layout.is_durable(&sound) && (is_listed || pause == MAX_POLL) {
                     unconfirmed.remove(&pack);
                 }
             }

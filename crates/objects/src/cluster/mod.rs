@@ -3,10 +3,10 @@
 mod catalog;
 mod choose;
 mod count_copies;
+mod durability;
 mod fetch;
 mod link_test;
 mod locate;
-mod machines;
 mod missing;
 mod moves;
 mod names;
@@ -26,11 +26,11 @@ use std::{
 pub use catalog::{CatalogClient, HoldOutcome, facts};
 pub use choose::Preference;
 pub use count_copies::ReportedCopies;
+pub use durability::{confirming_nodes, durability};
 pub use fetch::{FetchFailure, WantedRecords};
 use kiln_net::{Call, NetError, Network, Patience, express};
 use kiln_protocol::RosterEntry;
 use kiln_types::{HoldEpoch, NodeId, NodeInfo, NodeRef, PackId};
-pub use machines::{confirming_nodes, needs_two_machines};
 pub use shards::Shards;
 pub use ship::{CopyGoal, Shipment};
 use tokio::sync::watch;
@@ -67,7 +67,6 @@ pub struct Cluster {
     health: peer_health::PeerHealth,
     locations: locate::Locations,
     roster: moves::RecentRoster,
-    last_rack: room::LastRack,
     proxy: proxy::ProxyClient,
 }
 
@@ -97,7 +96,6 @@ impl Cluster {
             health: peer_health::PeerHealth::new(down),
             locations: locate::Locations::default(),
             roster: moves::RecentRoster::default(),
-            last_rack: room::LastRack::default(),
             proxy: proxy::ProxyClient::new(proxy),
         })
     }

@@ -4,10 +4,10 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use kiln_net::Patience;
-use kiln_types::{NodeInfo, NodeRef, Site, Spread};
+use kiln_types::{Durability, NodeInfo, NodeRef, Site, Spread};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Cluster, keepers, link_test::LinkTest, room::STALE_FOR};
+use super::{Cluster, durability, keepers, link_test::LinkTest};
 use crate::{
     OwnDisk, StoreError,
     error::Result,
@@ -28,6 +28,8 @@ pub(super) const LAGS_AT_TIMES: u32 = 3;
 pub struct CopyGoal {
     /// The shipment fails if it gets fewer copies than this.
     pub least: usize,
+    /// How far apart those must be. The roster's rule takes its place if the preferred nodes fail.
+    pub durability: Durability,
     /// It aims for this many, if the pack's manifest asks for fewer.
     pub wanted: u8,
     /// Whether to wait for slow nodes, for the sake of more than `least`.
@@ -60,9 +62,8 @@ impl<'a> Shipment<'a> {
 
     /// Tries `preferred` in order, and then the whole roster. Returns the holders' receipts.
     ///
-    /// Promise 1, durable join, rests on this: it succeeds only with enough fsynced copies, on
-    /// different machines and racks where there are any with room. So `preferred` must be as far
-    /// apart as two copies can be, which a node's partners are, or else empty.
+    /// Promise 1, durable join, rests on this: it succeeds only with enough fsynced copies, as
+    /// far apart as the farm's rule says.
     pub async fn run(self, mut preferred: Vec<&NodeInfo>) -> Result<Vec<NodeRef>> {
         preferred.retain(|it| it.keeps_copies());
         let (cluster, patience) = (self.cluster, Patience::new(self.cluster.tuning.patience()));
@@ -77,25 +78,16 @@ impl<'a> Shipment<'a> {
         patience: &Patience,
     ) -> Result<Vec<NodeRef>> {
         let pack = self.request.pack.manifest.id;
-        let mut last_rack = self.cluster.known_last_rack();
-        let mut is_durable = last_rack.is_none() && self.pass(preferred, false).await;
-        let mut full_since = None;
+        let mut is_durable = self.pass(preferred).await;
         while !is_durable {
             self.check_quota()?;
             let roster = self.cluster.catalog.roster().await?;
             let with_disks = roster.iter().filter(|it| it.info.keeps_copies());
             let is_any_down = with_disks.clone().any(|it| !it.is_up());
-            let lacks_disks = with_disks.count() < self.goal.least.min(roster.len());
+            self.goal.durability = durability(&roster);
+            let lacks_disks = with_disks.clone().count() < self.goal.least.min(roster.len())
+                || !self.goal.durability.accepts(with_disks.map(|it| it.info.site()));
             let mut nodes = keepers(pack, &roster);
-            let may_last = |it: &_| matches!(it, WritePackError::Full | WritePackError::Failed(_));
-            if last_rack.is_some() || self.refusals.iter().any(may_last) {
-                full_since.get_or_insert_with(Instant::now);
-                last_rack = self.cluster.last_rack().await;
-            }
-            // That answer may be from before a rack filled, or from before another got room.
-            let may_be_stale = nodes.iter().any(|info| info.rack.is_some())
-                && full_since.is_none_or(|since: Instant| since.elapsed() < STALE_FOR);
-            nodes.retain(|info| last_rack.as_ref().is_none_or(|it| it == info.site().rack));
             let mut is_room_unknown = nodes.len() > MAX_TRIES;
             if is_room_unknown && self.refusals.contains(&WritePackError::Full) {
                 let roomiest = self.cluster.find_room(&roster).await;
@@ -108,14 +100,14 @@ impl<'a> Shipment<'a> {
                     .take(roomiest.len())
                     .for_each(|it| self.cluster.health.clear(it.node.address));
             }
-            is_durable = self.pass(nodes, super::needs_two_machines(&roster)).await;
+            is_durable = self.pass(nodes).await;
             if is_room_unknown && self.refusals.len() >= MAX_TRIES {
                 self.refusals
                     .push(WritePackError::Unreachable("no node says which have room".into()));
             }
             if !is_durable {
                 self.refusals.extend(lacks_disks.then_some(WritePackError::Full));
-                self.check_worth_retrying(patience.is_spent(), is_any_down || may_be_stale)?;
+                self.check_worth_retrying(patience.is_spent(), is_any_down)?;
                 sleep(RETRY_PAUSE).await;
             }
         }
@@ -133,14 +125,22 @@ impl<'a> Shipment<'a> {
             |it: &_| matches!(it, WritePackError::Busy | WritePackError::Unreachable(_));
         let are_all_full = full_count == self.refusals.len() && !is_in_doubt;
         if full_count > 0 && (are_all_full || is_late && !self.refusals.iter().any(may_have_room)) {
-            return Err(StoreError::Full);
+            return Err(self.only_rack().map_or(StoreError::Full, StoreError::OneRack));
         }
-        let reason = self
-            .refusals
-            .last()
-            .map_or("too few are up, or all on one machine".into(), ToString::to_string);
+        let reason = self.refusals.last().map_or(
+            "too few are up, or all in one rack or on one machine".into(),
+            ToString::to_string,
+        );
         let reason = || format!("{} nodes must keep a pack, but {reason}", self.goal.least);
         if is_late { Err(self.cluster.catalog.blame(reason())) } else { Ok(()) }
+    }
+
+    /// The named rack that has all the copies so far, if they need a second.
+    fn only_rack(&self) -> Option<String> {
+        let sites = self.receipts.iter().map(|it| it.1.site());
+        let needs_second =
+            self.goal.durability.copies().spans_racks() && !Spread::of(sites).spans_racks();
+        self.receipts.first()?.1.rack.clone().filter(|_| needs_second)
     }
 
     /// A user who is over their quota is refused at once, since no other node would answer otherwise.
@@ -152,13 +152,11 @@ impl<'a> Shipment<'a> {
     }
 
     /// Offers the pack to each of `untried` at most once. Returns whether it is durable.
-    async fn pass(&mut self, mut untried: Vec<&NodeInfo>, needs_two_machines: bool) -> bool {
+    async fn pass(&mut self, mut untried: Vec<&NodeInfo>) -> bool {
         let Self { cluster, own, request, goal, receipts, refusals } = self;
-        let (cluster, health, CopyGoal { least, wanted, waits_for_slow_nodes }) =
+        let (cluster, health, CopyGoal { least, durability, wanted, waits_for_slow_nodes }) =
             (*cluster, &cluster.health, *goal);
-        let all = untried.iter().copied().chain(receipts.iter().map(|it| &it.1));
-        let needed =
-            Spread::possible_on(all).on_two_machines_if(needs_two_machines).needed_for(least);
+        let needed = durability.copies().needed_for(least);
         let is_durable = |receipts: &[(NodeRef, NodeInfo)]| {
             receipts.len() >= least
                 && Spread::of(receipts.iter().map(|it| it.1.site())).covers(needed)

@@ -382,8 +382,7 @@ impl Leader {
         let mut up = Vec::from_iter(members().filter(|it| it.is_in_service()).map(|it| &it.info));
         up.retain(|info| !self.is_undialable(info.node));
         if self.io.shard == ShardId(0) {
-            let staying = members().filter(|it| !it.draining).map(|it| &it.info);
-            self.sessions.send_partners(&up, &Vec::from_iter(staying));
+            self.sessions.send_partners(&up, state.ledger.roster().durability_for_writers());
         }
         let generation = self.io.leadership.generation();
         up.retain(|it| !it.is_transient && !state.is_given_up(it.node.id, generation));

@@ -126,22 +126,24 @@ impl Leader {
         pages.into_iter().collect()
     }
 
-    /// Whether the node is up, draining, quarantined and connected, as others are to see it.
-    fn standing(&self, member: &RosterMember) -> (Liveness, [bool; 3]) {
+    /// Whether the node is up, draining, given up, quarantined and connected, as others are to see it.
+    fn standing(&self, member: &RosterMember) -> (Liveness, [bool; 4]) {
         let (node, is_up) = (member.info.node, member.liveness == Liveness::Up);
         let liveness =
             if is_up && self.is_undialable(node) { Liveness::Silent } else { member.liveness };
         let is_quarantined = self.scheduler.quarantine_reason(node.id).is_some();
-        (liveness, [member.draining, is_quarantined, is_up && self.sessions.is_connected(node.id)])
+        let is_connected = is_up && self.sessions.is_connected(node.id);
+        (liveness, [member.draining, member.is_left_behind(), is_quarantined, is_connected])
     }
 
     fn bare_entry(&self, member: &RosterMember) -> RosterEntry {
-        let (liveness, [draining, quarantined, connected]) = self.standing(member);
+        let (liveness, [draining, given_up, quarantined, connected]) = self.standing(member);
         let (info, (wire_version, running, problems)) = (member.info.clone(), Default::default());
         RosterEntry {
             info,
             liveness,
             draining,
+            given_up,
             quarantined,
             connected,
             wire_version,

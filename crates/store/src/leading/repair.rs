@@ -43,8 +43,6 @@ struct RepairState {
     live_nodes: LiveNodes,
     short_since: BTreeMap<PackId, Instant>,
     idle_rounds: u32,
-    /// The only rack that has room, if the others are full.
-    last_rack: Option<String>,
 }
 
 /// What the copies of one round share.
@@ -54,7 +52,6 @@ struct Pass<'a> {
     readable: LiveNodes,
     up: &'a [NodeInfo],
     roster: &'a [RosterEntry],
-    last_rack: Option<&'a str>,
     roomiest: OnceCell<Option<Vec<NodeId>>>,
     senders: Links,
     receivers: Links,
@@ -91,17 +88,9 @@ impl StoreNode {
     async fn repair_forever(&self, shard: ShardId) {
         let mut state = RepairState::default();
         let mut problem = self.cluster.network.problems().after(Duration::ZERO);
-        let mut full_racks = self.cluster.network.problems().after(Duration::ZERO);
         loop {
             sleep(self.cluster.tuning.repair_delay() / 3).await;
             problem.track("looking for packs to repair", &self.repair(shard, &mut state).await);
-            match state.last_rack.as_ref().filter(|_| shard == ShardId(0)) {
-                Some(rack) => full_racks.report(format_args!(
-                    "every rack but {rack} is full or cannot write, so new data is kept only there \
-                     and would be lost with it; add disks in another rack, or free space"
-                )),
-                None => full_racks.clear(),
-            }
         }
     }
 
@@ -133,10 +122,7 @@ impl StoreNode {
             short_since.get(&it.location.pack).is_some_and(|&since| now - since >= delay)
         });
         sort_for_repair(&mut short, counted);
-        let last_rack = self.cluster.last_rack().await;
-        *state =
-            RepairState { live_nodes: live_nodes.clone(), short_since, idle_rounds: 0, last_rack };
-        let last_rack = state.last_rack.as_deref();
+        *state = RepairState { live_nodes: live_nodes.clone(), short_since, idle_rounds: 0 };
 
         if short.is_empty() {
             return Ok(());
@@ -150,7 +136,6 @@ impl StoreNode {
             readable,
             up: &up,
             roster: &roster,
-            last_rack,
             roomiest: OnceCell::new(),
             senders: Links::default(),
             receivers: Links::default(),
@@ -175,7 +160,6 @@ impl StoreNode {
         let _copy = pass.copies.acquire().await;
         (Instant::now() < pass.ends_at).then_some(())?;
         let mut targets = targets(short_pack, pass.live_nodes, pass.up);
-        targets.retain(|(info, _)| pass.last_rack.is_none_or(|it| it == info.site().rack));
         let copy_to = async |target: &NodeInfo| {
             let _turn = pass.receivers.take_turn(once(target.node.id), *size_bytes).await;
             Instant::now() < pass.ends_at && self.copy_to(target, &request).await

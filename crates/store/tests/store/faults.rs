@@ -312,7 +312,7 @@ async fn a_put_uses_a_quarantined_node_only_if_it_has_too_few_others() {
 async fn a_shipment_that_has_run_out_of_partners_avoids_a_quarantined_node() {
     let rig = Rig::new(3, QUICK);
     rig.ledger.roster.lock()[0].quarantined = true;
-    rig.partners.send_replace(Vec::new());
+    rig.set_partners(Vec::new());
     for seed in 0..20 {
         rig.result(1, &data(seed, 70_000)).await;
     }

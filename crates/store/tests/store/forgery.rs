@@ -267,7 +267,7 @@ async fn committing_a_named_copy_takes_the_name_from_no_whole_one() {
 async fn a_pinned_later_copy_is_found_once_the_holders_of_the_first_are_down() {
     let (mut rig, bytes) =
         (Rig::new(5, Tuning { repair_delay_ms: 3_600_000, ..QUICK }), data(1, 9000));
-    rig.partners.send_replace(vec![rig.info(4)]);
+    rig.set_partners(vec![rig.info(4)]);
     let scratch = rig.store(3).scratch();
     let first = scratch.persist(&[write(&scratch, &bytes).await], Durability::Output).await;
     let first = pack_of(&first.unwrap().0[0]);

@@ -139,7 +139,7 @@ async fn an_old_hint_is_admitted_again_only_as_a_copy_that_is_there() {
 async fn whole_and_dead_copies() -> (Rig, [Object; 2]) {
     let (mut rig, mut copies) = (Rig::new(4, UNREPAIRED), Vec::new());
     for index in [0, 2] {
-        rig.partners.send_replace(vec![rig.info(index + 1)]);
+        rig.set_partners(vec![rig.info(index + 1)]);
         let scratch = rig.store(index).scratch();
         let blob = [write(&scratch, &data(1, 9000)).await];
         copies.extend(scratch.persist(&blob, Durability::Output).await.unwrap().0);

@@ -2,53 +2,74 @@
 
 use std::fs;
 
-use kiln_store::Tuning;
+use kiln_store::{StoreError, Tuning};
+use kiln_types::Object;
 
 use crate::rig::*;
 
 const IMPATIENT: Tuning = Tuning { patience_ms: 30_000, ..QUICK };
 
-/// Three nodes store in one rack. The rest are in another, and have this budget.
-fn beside_a_rack(node_count: usize, disk_bytes: u64) -> Rig {
+/// Three nodes store in one rack. The rest are in another, and have this budget but cannot
+/// keep a copy. Returns an object from before that rack was in service.
+async fn beside_a_rack(node_count: usize, disk_bytes: u64) -> (Rig, Object) {
     let mut rig = Rig::new(3 + node_count, IMPATIENT);
+    let second = 3..3 + node_count;
+    let set_draining = |rig: &Rig, draining| {
+        rig.ledger.roster.lock()[3..].iter_mut().for_each(|it| it.draining = draining);
+    };
     (0..3).for_each(|index| rig.reconfigure(index, Some("first"), 1 << 30));
-    (0..node_count).for_each(|index| rig.reconfigure(3 + index, Some("second"), disk_bytes));
-    rig
+    second.clone().for_each(|index| rig.stop(index));
+    set_draining(&rig, true);
+    let blob = rig.client().put_bytes(data(1, 50_000)).await.unwrap().object;
+    rig.settle().await;
+    set_draining(&rig, false);
+    for index in second {
+        rig.reconfigure(index, Some("second"), disk_bytes);
+        if disk_bytes > 0 {
+            _ = fs::remove_dir_all(rig.dir(index));
+            fs::write(rig.dir(index), "is no folder").unwrap();
+        }
+    }
+    (rig, blob)
 }
 
-async fn assert_outlives_each_disk_in_turn(mut rig: Rig) {
-    let blob = rig.client().put_bytes(data(1, 50_000)).await.unwrap().object;
+async fn assert_outlives_each_disk_in_turn(rig: &mut Rig, blob: &Object) {
     for index in 0..3 {
         rig.wipe(index);
-        rig.await_report(index, pack_of(&blob)).await;
+        rig.await_report(index, pack_of(blob)).await;
     }
-    rig.result(0, &data(2, 50_000)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rack_without_disks_does_not_stop_repair() {
-    assert_outlives_each_disk_in_turn(beside_a_rack(4, 0)).await;
+async fn a_rack_without_disks_stops_writes_but_not_repair() {
+    let (mut rig, blob) = beside_a_rack(4, 0).await;
+    assert_outlives_each_disk_in_turn(&mut rig, &blob).await;
+    let refusal = rig.client().put_bytes(data(2, 50_000)).await.map(drop);
+    assert_eq!(refusal, Err(StoreError::OneRack("first".into())));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rack_that_has_room_but_cannot_write_stops_neither_writes_nor_repair() {
-    let rig = beside_a_rack(6, 1 << 30);
-    for index in 3..9 {
-        _ = fs::remove_dir_all(rig.dir(index));
-        fs::write(rig.dir(index), "is no folder").unwrap();
-    }
-    assert_outlives_each_disk_in_turn(rig).await;
+async fn a_rack_that_has_room_but_cannot_write_does_not_stop_repair() {
+    let (mut rig, blob) = beside_a_rack(6, 1 << 30).await;
+    assert_outlives_each_disk_in_turn(&mut rig, &blob).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rack_that_is_up_but_does_not_answer_does_not_stop_repair() {
-    let mut rig = beside_a_rack(6, 1 << 30);
+    let (mut rig, blob) = beside_a_rack(6, 1 << 30).await;
     (3..9).for_each(|index| rig.stop(index));
-    let blob = rig.client().put_bytes(data(1, 50_000)).await.unwrap().object;
-    rig.settle().await;
     rig.wipe(2);
     rig.ledger.roster.lock().iter_mut().for_each(|it| it.liveness = kiln_protocol::Liveness::Up);
     rig.await_report(2, pack_of(&blob)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_wait_for_the_only_other_rack_while_it_is_down() {
+    let mut rig = Rig::new(3, IMPATIENT);
+    for (index, rack) in ["first", "first", "second"].into_iter().enumerate() {
+        rig.reconfigure(index, Some(rack), 1 << 30);
+    }
+    assert_writes_wait_for_the_third_node(rig).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

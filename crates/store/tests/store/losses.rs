@@ -9,7 +9,7 @@ use crate::rig::*;
 /// Makes a job's output on `root_node`: a tree whose one file was written on `file_node`, and has no
 /// name of its own. Returns the tree and the file's pack.
 async fn output(rig: &Rig, root_node: usize, file_node: usize) -> (Object, PackId) {
-    let beside = |index: usize| rig.partners.send_replace(vec![rig.info(index ^ 1)]);
+    let beside = |index: usize| rig.set_partners(vec![rig.info(index ^ 1)]);
     beside(file_node);
     let file = rig.result(file_node, &data(1, 200_000)).await;
     rig.await_report(file_node, pack_of(&file)).await;

@@ -8,7 +8,7 @@ use crate::rig::*;
 async fn every_holder_of_short_packs_sends_its_own_share_at_once() {
     let mut rig = Rig::new(5, QUICK);
     let (lost, packs_each) = (rig.info(4), 20);
-    rig.partners.send_replace(vec![lost]);
+    rig.set_partners(vec![lost]);
     for number in 0..4 * packs_each {
         let object = rig.result(number % 4, &data(number as u64, 10_000)).await;
         rig.await_report(4, pack_of(&object)).await;

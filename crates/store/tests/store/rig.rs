@@ -265,7 +265,7 @@ pub struct Rig {
     dir: tempfile::TempDir,
     tuning: Tuning,
     /// Every node has the same ones: all that are up or awaited, unless a test says otherwise.
-    pub partners: watch::Sender<Vec<NodeInfo>>,
+    partners: watch::Sender<kiln_types::Partners>,
     /// Every node has the same one.
     pub proxy: watch::Sender<Option<std::net::SocketAddr>>,
     /// The nodes that every node has been told are down.
@@ -333,6 +333,7 @@ impl Rig {
                 info,
                 liveness: Liveness::Crashed,
                 draining: false,
+                given_up: false,
                 quarantined: false,
                 connected: false,
                 wire_version: None,
@@ -408,16 +409,19 @@ impl Rig {
     fn set_up(&self, index: usize, is_up: bool) {
         let mut roster = self.ledger.roster.lock();
         roster[index].liveness = if is_up { Liveness::Up } else { Liveness::Crashed };
-        let all = Vec::from_iter(roster.iter().map(|it| &it.info));
-        let up = Vec::from_iter(roster.iter().filter(|it| it.is_up()).map(|it| &it.info));
-        let mut awaited = kiln_types::PartnerRing::new(&up, &all).partners_of(all[index]);
-        awaited.retain(|it| !up.contains(it));
-        self.partners.send_replace(up.into_iter().chain(awaited).cloned().collect());
+        let nodes = Vec::from_iter(roster.iter().filter(|it| it.is_up()).map(|it| it.info.clone()));
+        let durability = kiln_objects::cluster::durability(&roster);
+        self.partners.send_replace(kiln_types::Partners { nodes, durability });
         let leader = roster.iter().position(RosterEntry::is_up);
         for (index, leading) in self.leading.iter().enumerate() {
             let shards = ShardId::all(if Some(index) == leader { 3 } else { 0 }).collect();
             leading.send_if_modified(|now| std::mem::replace(now, shards) != *now);
         }
+    }
+
+    /// Makes these the partners of every node.
+    pub fn set_partners(&self, nodes: Vec<NodeInfo>) {
+        self.partners.send_modify(|it| it.nodes = nodes);
     }
 
     pub fn store(&self, index: usize) -> &Store {

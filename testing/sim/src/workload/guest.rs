@@ -6,8 +6,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiln_protocol::events::{AttemptReport, Spawn};
 use kiln_types::{
-    ClockKind, Failure, FailureKind, NodeInfo, NodeRef, Outcome, Payload, Publication, Receipt,
-    Spec, TaskId,
+    ClockKind, Failure, FailureKind, NodeRef, Outcome, Payload, Publication, Receipt, Spec, TaskId,
 };
 use kiln_worker::{Attempt, Runner, Stopped};
 use rand::{Rng as _, SeedableRng, seq::IndexedRandom};
@@ -29,7 +28,7 @@ pub(crate) struct SimRunner {
     pub machine: Machine,
     pub node: NodeRef,
     pub shard_count: u16,
-    pub partners: watch::Receiver<Vec<NodeInfo>>,
+    pub partners: watch::Receiver<kiln_types::Partners>,
     pub history: History,
 }
 
@@ -319,7 +318,7 @@ impl SimGuest {
         let object = object_holding(id.to_string());
         let publication = Publication { name: id.task.to_string(), object };
         let published = if self.plan.is_common() { Vec::new() } else { vec![publication] };
-        let partner = self.host.partners.borrow().first().map(|partner| partner.node);
+        let partner = self.host.partners.borrow().nodes.first().map(|partner| partner.node);
         let receipt = partner.map(|partner| Receipt { holders: vec![self.host.node, partner] });
         let receipts =
             receipt.filter(|_| self.per_attempt_rng.random_bool(0.2)).into_iter().collect();

@@ -52,7 +52,6 @@ const FOR_USERS: &[&str] = &[
     "store.ballast",
     "store.commit",
     "store.fetch",
-    "store.find_last_rack",
     "store.find_room",
     "store.find_whole_copy",
     "store.fingerprints",

@@ -61,7 +61,7 @@ struct Session {
     woken_at: Instant,
     /// If it rests, the time by which it must renew.
     rests_until: Option<Instant>,
-    partners: Vec<NodeRef>,
+    partners: (Vec<NodeRef>, kiln_types::Durability),
     /// `None` until the node has been told who its proxy is, or that it has none.
     proxy: Option<Option<std::net::SocketAddr>>,
     problems: Vec<String>,
@@ -173,7 +173,7 @@ impl Sessions {
             lacks_permit: true,
             woken_at: self.began,
             rests_until: None,
-            partners: Vec::new(),
+            partners: Default::default(),
             proxy: None,
             problems: Vec::new(),
         });

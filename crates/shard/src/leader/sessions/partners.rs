@@ -2,7 +2,7 @@
 //! none needs the whole roster.
 
 use kiln_protocol::session::Order;
-use kiln_types::{NodeInfo, PartnerRing};
+use kiln_types::{Durability, NodeInfo, PartnerRing, Partners};
 
 use super::Sessions;
 
@@ -12,16 +12,17 @@ const NODES_PER_PROXY: usize = 32;
 const MIN_PROXIES: usize = 4;
 
 impl Sessions {
-    pub(in crate::leader) fn send_partners(&mut self, up: &[&NodeInfo], staying: &[&NodeInfo]) {
+    pub(in crate::leader) fn send_partners(&mut self, up: &[&NodeInfo], durability: Durability) {
         self.send_proxies(up);
-        let ring = PartnerRing::new(up, staying);
+        let ring = PartnerRing::new(up);
         for node in up {
             let Some(session) = self.session_mut(node.node.id) else { continue };
             let partners = ring.partners_of(node);
-            if !partners.iter().map(|partner| &partner.node).eq(&session.partners) {
-                session.partners = partners.iter().map(|partner| partner.node).collect();
-                let partners = partners.into_iter().cloned().collect();
-                self.order(node.node.id, Order::Partners(partners));
+            let now = (partners.iter().map(|partner| partner.node).collect(), durability);
+            if now != session.partners {
+                session.partners = now;
+                let nodes = partners.into_iter().cloned().collect();
+                self.order(node.node.id, Order::Partners(Partners { nodes, durability }));
             }
         }
     }
