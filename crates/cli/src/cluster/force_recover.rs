@@ -167,22 +167,33 @@ async fn carry_out(
 
 /// Recovers each shard whose nodes have moved, if all of its voters are at `addresses`. With all of
 /// their logs to choose from, not even an old disk loses anything.
-pub async fn recover_moved(network: &Network, shard_count: u16, addresses: BTreeSet<SocketAddr>) {
-    let (nodes, mut moved) = (identify(network, addresses).await, BTreeSet::new());
+///
+/// If those are the `whole_farm`, no later replicas can be elsewhere. So it then also recovers a shard
+/// that has restarted beside a lost replica.
+pub async fn recover_safely(
+    network: &Network,
+    shard_count: u16,
+    addresses: BTreeSet<SocketAddr>,
+    whole_farm: bool,
+) {
+    let count = addresses.len();
+    let (nodes, mut answers) = (identify(network, addresses).await, Vec::new());
     for &address in nodes.keys() {
-        let replicas = kiln_consensus::status_at(network, address).await.unwrap_or_default();
-        moved.extend(
-            replicas.iter().filter(|it| it.role == ReplicaRole::Shelved).map(|it| it.shard),
-        );
+        answers.extend(kiln_consensus::status_at(network, address).await);
     }
     let (addresses, vouched): (Vec<_>, Vec<_>) = nodes.into_iter().unzip();
-    for shard in ShardId::all(shard_count).filter(|it| moved.contains(it)) {
-        if let Ok(plan) = plan_recovery(network, shard, &addresses, &vouched).await
-            && plan.abandoned.is_empty()
+    for shard in ShardId::all(shard_count) {
+        let replicas = || answers.iter().flatten().filter(|it| it.shard == shard);
+        let are_all_read = replicas().all(|it| !it.members.is_empty() || it.trouble.is_some());
+        let has_all_logs = whole_farm && answers.len() == count && are_all_read;
+        let may_abandon_one = has_all_logs && replicas().any(|it| it.misses_lost_replica());
+        if (may_abandon_one || replicas().any(|it| it.role == ReplicaRole::Shelved))
+            && let Ok(plan) = plan_recovery(network, shard, &addresses, &vouched).await
+            && plan.abandoned.len() <= may_abandon_one.into()
             && plan.at_risk.is_empty()
             && let Err(error) = plan.carry_out(network).await
         {
-            note(format!("warning: shard {shard} has yet to move: {error}"));
+            note(format!("warning: shard {shard} has yet to recover: {error}"));
         }
     }
 }

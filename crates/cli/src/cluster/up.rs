@@ -12,10 +12,11 @@ use std::{
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use futures::{StreamExt, stream};
+use kiln_backup::NameChanges;
 use kiln_client::{AUTHORITY_FILE, ClusterFile, NodeEntry, Settings};
-use kiln_net::{Runtimes, Tls};
+use kiln_net::{Principal, Runtimes, Tls};
 use kiln_node::NodeConfig;
-use kiln_protocol::{Identify, NodeProcess, session::PROBE_TIMEOUT};
+use kiln_protocol::{Identify, NodeProcess, backup::Enrolment, session::PROBE_TIMEOUT};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -23,7 +24,7 @@ use super::{
     bootstrap,
     config::template,
     folder::ClusterFolder,
-    force_recover::recover_moved,
+    force_recover::recover_safely,
     plan::{self, ClusterShape},
     ports,
 };
@@ -41,7 +42,7 @@ const FIRST_START_GAP: Duration = Duration::from_millis(100);
 /// In a copy of a cluster's folder, this has the path of the original.
 const ORIGINAL_FILE: &str = "copied-from";
 const CALLS_AT_ONCE: usize = 128;
-const FOLLOW_MOVES_EVERY: Duration = Duration::from_secs(1);
+const RECOVER_EVERY: Duration = Duration::from_secs(1);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// These flags apply only to a new cluster. After that, each node's own configuration file decides.
@@ -128,7 +129,7 @@ pub async fn bring_up(
             tokio::select! {
                 ready = bootstrap::until_ready(folder, context.credential.as_deref(), &mut file, &names, &mut awaited) => { ready?; }
                 error = restart_failed_nodes(folder, &mut nodes) => return Err(error),
-                error = follow_moves(folder, &planned), if planned.bootstrapped => return Err(error),
+                error = keep_recovering(folder, &planned), if planned.bootstrapped => return Err(error),
             }
             // A shard may not yet have noticed that a node was killed a moment ago.
             let all_run = names.iter().all(|name| process::runs(&folder.config(name)));
@@ -188,19 +189,35 @@ fn original_of(folder: &ClusterFolder) -> Result<Option<PathBuf>> {
     Ok(others.find(|it| it != folder.path() && own.is_some() && authority(it) == own))
 }
 
-/// Keeps recovering the shards that a move has left without a quorum, and returns only if that fails.
-async fn follow_moves(folder: &ClusterFolder, file: &ClusterFile) -> anyhow::Error {
-    let network = match Settings::read(folder.path(), None) {
-        Ok(settings) => Tls::network(&settings.credential, Runtimes::current()),
+/// Keeps recovering the shards that a move or an emptied folder has left without a quorum, and returns
+/// only if that fails.
+async fn keep_recovering(folder: &ClusterFolder, file: &ClusterFile) -> anyhow::Error {
+    let credential = match Settings::read(folder.path(), None) {
+        Ok(settings) => settings.credential,
         Err(error) => return error.into(),
     };
+    let network = Tls::network(&credential, Runtimes::current());
+    let whole_farm = has_only_local_nodes(folder, file, credential.cluster_id());
     loop {
-        sleep(FOLLOW_MOVES_EVERY).await;
+        sleep(RECOVER_EVERY).await;
+        let configs =
+            Vec::from_iter(local(file).filter_map(|it| NodeConfig::read(&it.config).ok()));
+        let whole_farm = whole_farm && configs.len() == file.nodes.len();
         // Only a node with a replica has this folder.
-        let configs = local(file).filter_map(|node| NodeConfig::read(&node.config).ok());
-        let addresses = configs.filter(|it| it.dir.join("ledger").exists()).map(|it| it.listen);
-        recover_moved(&network, file.shards.len() as u16, addresses.collect()).await;
+        let addresses =
+            configs.iter().filter(|it| it.dir.join("ledger").exists()).map(|it| it.listen);
+        recover_safely(&network, file.shards.len() as u16, addresses.collect(), whole_farm).await;
     }
+}
+
+/// Whether the folder is sure that no node but its own has ever been added or invited.
+fn has_only_local_nodes(folder: &ClusterFolder, file: &ClusterFile, cluster_id: u64) -> bool {
+    let changes = NameChanges::of(folder.path());
+    let is_local = |it: &Enrolment| match &it.subject {
+        Principal::Node(name) => local(file).any(|node| node.name == *name),
+        Principal::Person(_) => true,
+    };
+    !changes.is_copy() && changes.under(cluster_id).is_ok_and(|all| all.iter().all(is_local))
 }
 
 /// How many of the folder's nodes answer at their addresses. It fails if another process does. A copy

@@ -67,6 +67,18 @@ fn waits_for_peer(member: &ShardMember) -> bool {
     matches!(member.answer, ReplicaAnswer::Replica(it) if it.awaits_answer())
 }
 
+fn misses_lost_peer(member: &ShardMember) -> bool {
+    matches!(member.answer, ReplicaAnswer::Replica(it) if it.misses_lost_replica())
+}
+
+fn force(names: Vec<String>) -> String {
+    format!(
+        "an operator can run `kiln cluster force-recover {}`. That is safe only if no disk of {} was restored from a copy.",
+        names.join(" "),
+        names.join(", "),
+    )
+}
+
 /// Explains how to restore a shard's quorum, or returns `None` if a majority of its voters can
 /// vote.
 fn advise(members: &[ShardMember]) -> Option<String> {
@@ -108,16 +120,14 @@ fn advise(members: &[ShardMember]) -> Option<String> {
         ));
         return Some(sentences.join(" "));
     }
-    let force = |names: Vec<String>| {
-        format!(
-            "an operator can run `kiln cluster force-recover {}`. That is safe only if no disk of {} was restored from a copy.",
-            names.join(" "),
-            names.join(", "),
-        )
-    };
     let moved = voters(|it| it.role() == Some(ReplicaRole::Shelved)).join(", ");
     sentences.push(match worst.missing_count() {
         count @ 1.. => format!("At least {count} must return with the disk that it had."),
+        _ if silent.is_empty() && moved.is_empty() && members.iter().any(misses_lost_peer) => format!(
+            "{gone} has lost its replica. Start every node, since one may have a later replica. If the \
+             shard stays down, {}",
+            force(voters(|it| it.has_survived()))
+        ),
         _ if !gone.is_empty() => {
             let is_half = 2 * worst.gone_count == worst.size || waiting.is_empty();
             let names = if is_half { voters(|it| it.has_survived()) } else { waiting };
