@@ -6,7 +6,7 @@ use kiln_sdk_value::Equality;
 use serde::{Serialize, de::DeserializeOwned};
 
 pub use crate::sys::Received;
-use crate::{Context, Error, Result, executor, payload, sys};
+use crate::{Context, Result, executor, payload, sys};
 
 /// An attempt, from decoding its arguments to encoding its result.
 pub type TaskFuture = Pin<Box<dyn Future<Output = Result<sys::Sent>>>>;
@@ -46,28 +46,6 @@ impl<T: Serialize + DeserializeOwned> Travels for T {}
 
 /// Compiles only if `T` can cross a boundary.
 pub const fn travels<T: Travels>() {}
-
-/// Lets the macro name the value inside a `Result`, whatever alias it goes by.
-#[diagnostic::on_unimplemented(
-    message = "a task cannot return `{Self}`",
-    note = "return `kiln::Result<T>`, or a `Result` whose error is a `std::error::Error`"
-)]
-pub trait Fallible {
-    /// The value that joining the task returns.
-    type Value;
-
-    /// Converts the error.
-    fn into_result(self) -> Result<Self::Value>;
-}
-
-#[diagnostic::do_not_recommend]
-impl<T, E: Into<Error>> Fallible for Result<T, E> {
-    type Value = T;
-
-    fn into_result(self) -> Result<T> {
-        self.map_err(Into::into)
-    }
-}
 
 /// Wraps a task's body in the decoding and encoding of its boundary.
 pub fn enter<A, T, F>(args: Received, equality: Equality<T>, body: fn(A) -> F) -> TaskFuture

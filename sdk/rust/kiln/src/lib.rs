@@ -73,6 +73,7 @@ mod payload;
 pub mod process;
 mod python;
 mod races;
+mod returned;
 mod shape;
 mod sys;
 mod task;
@@ -135,8 +136,9 @@ pub mod __private {
     pub use inventory;
 
     pub use crate::{
-        entrypoint::{Entrypoint, Fallible, Received, TaskFuture, enter, travels},
+        entrypoint::{Entrypoint, Received, TaskFuture, enter, travels},
         equality::{EqualityOf, Incomparable},
+        returned::{KindOf, NoResult, Returned},
         shape::{Shape, ShapeOf, Unknown},
         sys::log,
     };

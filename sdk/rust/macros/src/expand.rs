@@ -279,14 +279,18 @@ fn returns(output: &ReturnType) -> (TokenStream, TokenStream) {
     let ReturnType::Type(_, shape) = output else {
         return (quote!(()), quote!(::kiln::Result::Ok));
     };
-    let is_result = |last: &syn::PathSegment| last.ident == "Result";
-    match bare(shape) {
-        Type::Path(path) if path.path.segments.last().is_some_and(is_result) => (
-            quote_spanned!(shape.span()=> <#shape as ::kiln::__private::Fallible>::Value),
-            quote_spanned!(shape.span()=> ::kiln::__private::Fallible::into_result),
-        ),
-        _ => (quote!(#shape), quote!(::kiln::Result::Ok)),
-    }
+    // An alias can hide a `Result` from a macro, so the compiler decides.
+    let is_result = quote!({
+        #[allow(unused_imports)]
+        use ::kiln::__private::NoResult as _;
+        ::kiln::__private::KindOf::<#shape>::IS_RESULT
+    });
+    let returned =
+        quote_spanned!(shape.span()=> <#shape as ::kiln::__private::Returned<#is_result>>);
+    (
+        quote_spanned!(shape.span()=> #returned::Value),
+        quote_spanned!(shape.span()=> #returned::into_result),
+    )
 }
 
 #[cfg(test)]
