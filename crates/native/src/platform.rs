@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use kiln_types::Platform;
 use rustix::process::{Resource, Rlimit, getrlimit};
 
-/// Raise this whenever the sandbox changes anything that a command can see.
-const SANDBOX_VERSION: u32 = 8;
+/// Raise this whenever the sandbox changes anything that a command can see, or stored results may be wrong.
+const SANDBOX_VERSION: u32 = 9;
 /// The oldest kernel that is supported, and the one whose calls the filter allows.
 pub(crate) const KERNEL_RELEASE: &str = "6.6.0";
 

@@ -267,8 +267,10 @@ impl View {
     }
 
     fn miss(&self, parent: Index, name: &str) -> Result<Option<Index>, Halt> {
+        let mut found = self.found()?;
+        found.note_sought(parent, name);
         if self.lists_observed {
-            self.found()?.keep_miss(parent, name);
+            found.keep_miss(parent, name);
         }
         Ok(None)
     }

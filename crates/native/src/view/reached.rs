@@ -2,7 +2,10 @@
 
 use kiln_types::Object;
 
-use super::{Found, found::Body};
+use super::{Found, Index, found::Body};
+
+/// The folder and name at which a C library looks for the time zone, without `TZ` and with it.
+const TIME_ZONES: [(&str, &str); 2] = [("etc/", "localtime"), ("usr/share/", "zoneinfo")];
 
 /// What a command found. Each thing is given with its own name, without its folder.
 #[derive(Default)]
@@ -15,6 +18,8 @@ pub struct Reached {
     pub has_listed_root: bool,
     /// Whether it is a compile, and was seen to draw random bytes other than seeds.
     pub has_drawn: bool,
+    /// Whether it looked for the time zone. A compiler does so only to write the date, as for `__TIME__`.
+    pub has_sought_time_zone: bool,
 }
 
 /// A file that a command found.
@@ -28,10 +33,19 @@ pub struct ReachedFile {
 }
 
 impl Found {
+    /// To be called for each name that is looked up, whether or not it exists.
+    pub(super) fn note_sought(&mut self, folder: Index, name: &str) {
+        if let Some(Body::Folder(folder)) = self.nodes.get(folder).map(|it| &it.body) {
+            self.has_sought_time_zone |= TIME_ZONES.contains(&(&folder.prefix, name));
+        }
+    }
+
     pub(crate) fn reached(&self, has_drawn: bool) -> Reached {
         let root = self.root().and_then(|it| self.nodes.get(it));
         let has_listed_root = root.is_some_and(|it| it.listing.is_some());
-        let mut reached = Reached { has_listed_root, has_drawn, ..Reached::default() };
+        let has_sought_time_zone = self.has_sought_time_zone;
+        let mut reached =
+            Reached { has_listed_root, has_drawn, has_sought_time_zone, ..Reached::default() };
         for (name, &index) in self.nodes.iter().flat_map(|it| &it.names) {
             let Some(node) = self.nodes.get(index) else { continue };
             match &node.body {

@@ -85,7 +85,8 @@ pub(super) async fn run(
     // A failure that may have come of a deadline is not reused, or it would never pass again.
     let may_be_late = code.is_some_and(|code| code != 0) && guest.wasi.has_seen_time;
     let may_differ = guest.wasi.has_seen_time || guest.randomness.has_drawn();
-    if may_be_late || may_differ && guest.wasi.must_be_fresh {
+    let is_dated = guest.wasi.has_seen_time && guest.wasi.must_be_undated;
+    if may_be_late || is_dated || may_differ && guest.wasi.must_be_fresh {
         guest.host.taint();
     }
     guest.checkpoint.pass().await?;
@@ -120,7 +121,9 @@ impl Guest {
         args.insert(0, spec.entrypoint.clone());
         args.extend(self.strings(settings.more_args).await?);
         let known = kiln_command::Known::wasi_command(&spec.entrypoint, &args[1..]);
-        self.randomness.is_harmless = settings.shared || known.is_some_and(|it| it.is_compile());
+        let is_compile = known.is_some_and(|it| it.is_compile());
+        self.randomness.is_harmless = settings.shared || is_compile;
+        self.wasi.must_be_undated = is_compile && !settings.shared && !settings.repeats_luck;
         self.wasi.must_be_fresh =
             self.host.task().is_root() && !self.randomness.is_harmless && !settings.repeats_luck;
         env.extend(self.strings(settings.more_env).await?);

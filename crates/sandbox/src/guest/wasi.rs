@@ -34,6 +34,8 @@ pub(super) struct Wasi {
     pub(super) has_seen_time: bool,
     /// Whether it is a command that is run by itself, whose user expects today's date and new random bytes.
     pub(super) must_be_fresh: bool,
+    /// Whether it is a compile, which reads the clock only to write the date, as for `__TIME__`.
+    pub(super) must_be_undated: bool,
     unfinished: Option<Box<UnfinishedLines>>,
 }
 

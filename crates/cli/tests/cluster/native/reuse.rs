@@ -196,6 +196,21 @@ fn a_script_that_is_named_like_a_compiler_gives_no_other_user_its_result() {
 }
 
 #[test]
+fn a_compile_that_writes_the_date_is_not_reused() {
+    let mut farm = Farm::start("--nodes 1");
+    farm.cluster.write("image/etc/hostname", "");
+    farm.image = farm.cluster.put(&farm.cluster.path("image"));
+    write_compiler(&farm, "cc");
+    for (source, is_reused) in
+        [("[ -e /etc/other ] || :", true), ("[ -e /etc/localtime ] || :", false)]
+    {
+        farm.cluster.write("src/source", source);
+        let runs = [(); 2].map(|()| farm.reused_and_printed(&[], "./cc source").0);
+        assert_eq!(runs, [false, is_reused], "{source}");
+    }
+}
+
+#[test]
 fn a_compile_that_a_file_sends_to_a_random_device_gives_no_other_user_its_result() {
     let farm = Farm::start("--nodes 1");
     farm.cluster.write("src/source", "head -c0 /dev/urandom");

@@ -22,6 +22,10 @@ pub(super) async fn restrict(
     // A path that no word spells out can get to `/dev` only by a symlink, or by a pattern in `/`.
     let may_have_drawn = reached.symlinks.iter().any(|it| Known::may_lead_to_chance(&it.1))
         || reached.has_listed_root && compile.is_none();
+    // A compile is reused without anybody's asking, so it must not hold the date.
+    if compile.is_some() && reached.has_sought_time_zone {
+        host.taint();
+    }
     let is_anybodys = match compile.filter(|_| !may_have_drawn && !reached.has_drawn) {
         Some(compile) => toolchain::is_real(host, command, &compile, reached).await?,
         None => false,
