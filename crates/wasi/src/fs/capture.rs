@@ -117,11 +117,14 @@ impl FileSystem {
                 continue;
             };
             let Some((id, capture)) = self.wanted(known, visit.capture) else { continue };
+            let path =
+                || ancestors.iter().chain([&visit]).skip(1).map(|it| &*it.name).chain([&*name]);
             if capture == Capture::Whole {
-                let folders = ancestors.iter().chain([&visit]).skip(1).map(|it| &*it.name);
-                let path =
-                    self.note(host, (id, known), folders.chain([&*name]), moves.as_deref_mut())?;
+                let path = self.note(host, (id, known), path(), moves.as_deref_mut())?;
                 path.into_iter().for_each(|path| visit.add_linked(id.0, vec![path]));
+            } else if self[id].modified_ns.is_some() {
+                // A folder's new time is listed, whether or not the folder is in the result.
+                self.note_left(host, (id, known), path())?;
             }
             let tree = self.untouched_tree(id).filter(|_| !self.may_link_outside(id));
             let item = match (&self[id].body, tree) {
@@ -175,7 +178,7 @@ impl FileSystem {
             }
             NameBinding::Removed | NameBinding::Scratch(_) => None,
             NameBinding::Written(id) | NameBinding::Added(id) => Some((id, Capture::Whole)),
-            NameBinding::Stored(id) | NameBinding::Mounted(id) if self[id].is_written => {
+            NameBinding::Stored(id) | NameBinding::Mounted(id) if self.is_changed(id) => {
                 Some((id, Capture::Whole))
             }
             NameBinding::Stored(id) | NameBinding::Mounted(id) => Some((id, of_folder)),

@@ -20,6 +20,13 @@ impl FileSystem {
         self.left = Some(Vec::new());
     }
 
+    /// Whether all of a node belongs in a command's result. A new time counts only if times are listed,
+    /// and never for a folder.
+    pub(super) fn is_changed(&self, id: FsNodeId) -> bool {
+        let is_dated = self.left.is_some() && self[id].modified_ns.is_some();
+        self[id].is_written || is_dated && self.folder(id).is_err()
+    }
+
     pub(super) fn note_left<'a>(
         &mut self,
         host: &mut impl WasiHost,
@@ -27,7 +34,7 @@ impl FileSystem {
         path: impl Iterator<Item = &'a str>,
     ) -> Result<(), Halt> {
         let is_edited =
-            self[id].is_written && matches!(name, NameBinding::Stored(_) | NameBinding::Mounted(_));
+            self.is_changed(id) && matches!(name, NameBinding::Stored(_) | NameBinding::Mounted(_));
         let Some(left) = &mut self.left else { return Ok(()) };
         let path = Vec::from_iter(path).join("/");
         self.account.charge(host, 3 * (size_of::<Left>() + path.len()) as u64)?;

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use descriptors::{Descriptor, DescriptorKind, Descriptors};
 pub use functions::{FUNCTIONS, Function, MAX_PARAMS, MODULE, ParamType};
+use indexmap::IndexMap;
 use kiln_format::hard_links::TABLE;
 use kiln_types::{Failure, FailureKind};
 
@@ -33,7 +34,7 @@ use crate::{
 pub struct ProcessSetup {
     /// Its arguments, beginning with its own name.
     pub args: Vec<String>,
-    /// Its environment, each as `NAME=VALUE`.
+    /// Its environment, each as `NAME=VALUE`. The last value of a name counts.
     pub env: Vec<String>,
     /// Its standard input.
     pub stdin: Stdin,
@@ -128,7 +129,7 @@ impl Process {
         streams.iter().for_each(|&stream| fs.open(stream));
         let mut process = Self {
             args,
-            env,
+            env: last_of_each_name(env),
             fs,
             descriptors: Descriptors::default(),
             streams,
@@ -266,6 +267,12 @@ impl Process {
         };
         stored.await.map_err(halt("store", "/"))
     }
+}
+
+/// A C library's `getenv` would find a name's first value, but the later one is meant to override it.
+fn last_of_each_name(env: Vec<String>) -> Vec<String> {
+    let name = |it: &str| it.split('=').next().unwrap_or_default().to_owned();
+    IndexMap::<_, _>::from_iter(env.into_iter().map(|it| (name(&it), it))).into_values().collect()
 }
 
 async fn blob_unless_empty(host: &mut impl WasiHost, it: &Pages) -> Result<Option<ObjectId>, Halt> {

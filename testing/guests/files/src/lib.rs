@@ -137,7 +137,7 @@ struct Report {
 async fn run_native(image: Tree, sources: Tree, script: String) -> Result<Report> {
     let mut command = Command::native(image, "sh");
     command.args(["-c", &script]).args(std::iter::repeat_n("an-argument", 10_000));
-    let details = command.mount("/src", sources).current_dir("/src").observe(true).detailed_call();
+    let details = command.mount(".", sources).current_dir("/src").observe(true).detailed_call();
     let details = details.await?;
     let observed = details.observations().await?.into_iter();
     Ok(Report {

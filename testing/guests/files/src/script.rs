@@ -54,6 +54,11 @@ fn try_run(words: &[&str]) -> io::Result<()> {
                 fs::write(&path, "x").and_then(|()| fs::remove_file(&path))?;
             }
         }
+        ["date", path, seconds] => {
+            let time = SystemTime::UNIX_EPOCH + Duration::from_secs(number(seconds));
+            let file = fs::File::options().write(true).open(path);
+            file.or_else(|_| fs::File::open(path))?.set_modified(time)?;
+        }
         ["mkdir", path] => fs::create_dir_all(path)?,
         ["rm", path] => fs::remove_file(path)?,
         ["mv", from, to] => fs::rename(from, to)?,

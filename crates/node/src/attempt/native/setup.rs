@@ -27,6 +27,9 @@ pub(super) async fn command(
 ) -> Result<Command, NoResult> {
     let Invocation { mut args, env, stdin, mut mounts, withholds_stdin, times, settings } =
         Invocation::decode(&spec.args)?;
+    for (path, _) in mounts.iter_mut().filter(|it| !it.0.starts_with('/')) {
+        *path = followed(Path::new("/").join(&settings.cwd), path).to_string_lossy().into();
+    }
     let mut inputs = Inputs { host, recorder };
     let image = mounts.iter().find(|(path, _)| path == "/").map(|&(_, image)| image);
     let about = inputs.find(image, image::FOLDER, ObjectKind::Tree).await?;
@@ -75,6 +78,18 @@ pub(super) async fn command(
             processor_time: limits.time.saturating_mul(settings.cores),
         },
     })
+}
+
+/// Where `path` leads from the folder `place`, if it meets no symlink.
+fn followed(mut place: PathBuf, path: &str) -> PathBuf {
+    for step in Path::new(path).components() {
+        match step {
+            Component::ParentDir => _ = place.pop(),
+            Component::CurDir => {}
+            _ => place.push(step),
+        }
+    }
+    place
 }
 
 /// The last value of each name counts.
@@ -170,9 +185,7 @@ impl Inputs<'_> {
             }
             row = self.lookup(row, name).await?;
             if let Some(Item::Symlink(target)) = row.and_then(|id| self.recorder.item(id)) {
-                for step in Path::new(target).components() {
-                    if step == Component::ParentDir { _ = place.pop() } else { place.push(step) }
-                }
+                place = followed(place, target);
                 place.extend(names);
                 return Ok(Some(place.to_string_lossy().into()));
             }
