@@ -24,7 +24,7 @@ pub struct PinArgs {
     #[arg(value_name = "WHAT")]
     target: PinTarget,
     /// Keeps it for at least this long. Default: until `kiln unpin`.
-    #[arg(long = "for", value_parser = units::duration, value_name = "TIME")]
+    #[arg(long = "for", value_parser = pin_duration, value_name = "TIME")]
     duration: Option<Duration>,
     /// The label that `kiln pins` shows. Default: the object's previous label, if it had one.
     #[arg(long, value_name = "TEXT")]
@@ -43,6 +43,14 @@ impl FromStr for PinTarget {
     fn from_str(text: &str) -> Result<Self, String> {
         handle_in(text)?.map_or_else(|| text.parse().map(Self::Job), |it| Ok(Self::Object(it)))
     }
+}
+
+/// Elsewhere `6M` is six minutes, but a pin of six months is as likely, and the mistake would lose data.
+fn pin_duration(text: &str) -> Result<Duration, String> {
+    if text.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M") {
+        return Err("`M` may mean minutes or months; write it as in 6m or 6months".into());
+    }
+    units::duration(text)
 }
 
 async fn whole_job(client: &Client, job: TaskSelector) -> Result<JobId> {
@@ -77,7 +85,8 @@ pub async fn pin(context: &Context, PinArgs { target, duration, label }: PinArgs
     if !is_pinned {
         return Err(Error::from(Refusal::UnknownObject { handle }).into());
     }
-    context.print(json!({ "handle": handle.to_string(), "pinned": true }), "pinned")
+    let text = duration.map_or("pinned".into(), |it| format!("pinned {}", kept(Some(it))));
+    context.print(json!({ "handle": handle.to_string(), "pinned": true }), text)
 }
 
 pub async fn unpin(context: &Context, target: PinTarget) -> Result<()> {
@@ -163,4 +172,13 @@ fn row(Pin { handle, left_ms, note, .. }: &Pin) -> [String; 6] {
         // A label with a line break could pass for another user's pin.
         note.label.replace(['\n', '\t'], " "),
     ]
+}
+
+#[test]
+fn a_pin_is_never_for_minutes_if_months_may_have_been_meant() {
+    let days = |text| pin_duration(text).ok().map(|it| it.as_secs() / 86_400);
+    assert_eq!(
+        ["6M", "1y 6 M", "6m", "6months", "30D"].map(days),
+        [None, None, Some(0), Some(182), Some(30)]
+    );
 }
