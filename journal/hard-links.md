@@ -59,8 +59,7 @@ A native command that wrote through one of those names took 0.2 and 0.3 s.
 ## Still open
 
 - A command's output has every name of a file that was copied up or linked, even one whose bytes have not changed. For a native command, removing a folder of linked files copies them up, which takes memory.
-- Names in two mounts are copies to a task's `Command`.
-- A symlink with several names is several symlinks.
+- Names in two mounts are copies to a task's `Command`, [which no change can alter](what-a-handle-cannot-say.md).
 - Nodes and clients of format 9 see copies, and the table as a folder, [though seldom](rolling-upgrades.md#checked-independently). So a leader taints every result of such a node. To leave it unrecorded would not do, since a newer parent could be built on it.
 
 **Tests.** Those with `hard_links` in their path, `a_handle_depends_only_on_the_links_inside_its_folder` and `outputs_are_joined_and_parted_*`.

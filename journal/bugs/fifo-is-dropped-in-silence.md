@@ -6,6 +6,6 @@
 
 **Cause.** No tree can hold a FIFO, and the sandbox took it for a whiteout.
 
-**Fix.** The result names the first one. `kiln ninja` runs the step on the client, and `kiln exec -o` fails once it has written the other files. Sockets are still left out, since one whose process has ended is of no use.
+**Fix.** The result names the first one. `kiln ninja` runs the step on the client, and `kiln exec -o` fails. At first it wrote the other files before it failed, against the promise of all files or none. It now writes nothing, and prints the handle of the other files. Sockets are still left out, since one whose process has ended is of no use.
 
 **Test.** `a_fifo_that_a_step_leaves_is_here_afterwards` and `a_fifo_that_cannot_be_fetched_is_named`.

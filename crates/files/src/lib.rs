@@ -28,8 +28,8 @@ pub use local::{
 pub use modes::ModeTable;
 pub use put_image::ImageAdditions;
 pub use write::{
-    Dates, Effects, Guard, Original, Originals, Save, Staged, Wanted, check_output_folder, close,
-    is_temporary, recover, save_edit, stage_pieces, write_with_holes,
+    Dates, DownloadGuard, Edit, Effects, Guard, Original, Originals, Save, Staged, Wanted,
+    check_output_folder, close, is_temporary, recover, save_edit, stage_pieces, write_with_holes,
 };
 
 type Result<T, E = StoreError> = std::result::Result<T, E>;

@@ -241,10 +241,11 @@ impl StoredCommand {
             Some(_) => mounts.insert(0, ("/".into(), Mount::Folder(module.clone().try_into()?))),
             None => drop(words.remove(0)),
         }
-        let is_in_place = |it: &Original| args.output.iter().any(|out| it.is_in_place(out));
-        let is_in_place = originals.mounts.iter().any(is_in_place);
+        let is_in_place = args.has_mount_that(&originals, Original::is_in_place);
         let settings = Settings {
-            lists_removals: args.image.is_none() && is_in_place,
+            // This also has it say what it left in `/tmp`.
+            lists_removals: args.image.is_none()
+                && args.has_mount_that(&originals, Original::overlaps),
             // The program cannot tell `/tmp` from the `tmp` of a folder that is mounted at its root.
             keeps_tmp: originals.mounts.iter().any(|it| it.inside == Path::new("")),
             lists_times: !is_compile && (args.image.is_some() || args.output.is_some()),
@@ -347,6 +348,11 @@ impl ExecArgs {
         self.cache.is_some()
             || self.image.is_none()
             || known.is_some_and(|it| it.is_compile() && it.is_repeatable())
+    }
+
+    /// Whether any mount is in this relation to the output folder.
+    fn has_mount_that(&self, originals: &Originals, is: fn(&Original, &Path) -> bool) -> bool {
+        self.output.iter().any(|out| originals.mounts.iter().any(|it| is(it, out)))
     }
 
     fn is_shared(&self) -> bool {

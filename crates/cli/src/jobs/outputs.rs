@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use kiln_client::{Client, Error, Joined, json, state_dir};
-use kiln_files::{LocalPath, Save, Wanted, check_output_folder, save_edit};
+use kiln_files::{DownloadGuard, LocalPath, Save, Wanted, check_output_folder, save_edit};
 use kiln_types::{Item, Object};
 
 use crate::{
@@ -74,13 +74,19 @@ impl OutputArgs {
     }
 }
 
+/// The guard of the user's files for `kiln get` and `kiln exec -o`.
+pub fn download_guard() -> DownloadGuard {
+    let receipts_folder = state_dir().map(|it| it.join("receipts"));
+    DownloadGuard::new(saver("may be the only copy, and is to be replaced"), receipts_folder)
+}
+
 /// Saves each file in the folder of edits. It says `why` and where even in a pipe, or nobody would find it.
-pub(super) fn saver(why: &'static str) -> Save {
-    Box::new(move |path, handle, file| {
+fn saver(why: &'static str) -> Save {
+    Box::new(move |path, edit| {
         let no_home =
             || io::Error::other("there is no home folder in which to save it; move or remove it");
         let edits = state_dir().ok_or_else(no_home)?.join("edits");
-        let copy = save_edit(&edits, path.file_name().unwrap_or_default(), handle, file)?;
+        let copy = save_edit(&edits, path.file_name().unwrap_or_default(), edit)?;
         let text = format!("warning: {} {why}; it is saved as {}", path.display(), copy.display());
         _ = writeln!(Blocking(io::stderr()), "{}", printable(&text));
         Ok(())

@@ -10,7 +10,7 @@ use kiln_client::{Blob, Client, Error};
 use kiln_command::{LeftInScratch, LeftMode};
 use kiln_files::{Dates, Effects, Originals};
 
-use super::exec::CommandResult;
+use super::{exec::CommandResult, outputs::download_guard};
 use crate::{
     objects::{fetch, fetch_progress},
     output::{Blocking, printable},
@@ -25,6 +25,14 @@ pub async fn write_back(
     is_native: bool,
     had_input: bool,
 ) -> Result<()> {
+    if let Some(fifo) = &output.fifo {
+        bail!(
+            "the program left a FIFO at {:?}, which Kiln cannot fetch, so nothing was written; have \
+             it remove that, or make it in /tmp; `kiln get {} -o FOLDER` fetches its other files",
+            format!("/{fifo}"),
+            output.files.handle()
+        );
+    }
     let (moves, removed, modes, sources, rows, edited) = tokio::try_join!(
         list(client, &output.moves),
         list(client, &output.removed),
@@ -50,16 +58,10 @@ pub async fn write_back(
         edited: edited.split_terminator('\0').map(PathBuf::from).collect(),
     };
     let unwritable = || format!("cannot write the program's files in {}", folder.display());
-    let save = super::outputs::saver("is to go, but the program may have kept a copy in its /tmp");
-    let stage = local.stage_merge(&effects, folder, originals, save, fetch_progress());
+    let stage = local.stage_merge(&effects, folder, originals, download_guard(), fetch_progress());
     fetch(stage).await.with_context(unwritable)?;
     list_removed(folder, &effects.removed);
-    let Some(fifo) = &output.fifo else { return Ok(()) };
-    bail!(
-        "the program left a FIFO at {:?}, which Kiln cannot fetch, so only its other files were \
-         written; have it remove that, or make it in /tmp",
-        format!("/{fifo}")
-    )
+    Ok(())
 }
 
 /// Unlike a note, this also goes to a pipe: a script that counts on the removals must not miss it.

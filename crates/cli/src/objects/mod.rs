@@ -16,7 +16,10 @@ use kiln_types::{Handle, Item, Object};
 use serde_json::json;
 
 use self::location::{Found, Location};
-use crate::{Context, errors::Usage, output, signals::Signals, watch::TaskSelector};
+use crate::{
+    Context, errors::Usage, jobs::outputs::download_guard, output, signals::Signals,
+    watch::TaskSelector,
+};
 
 #[derive(clap::Args)]
 pub struct PutArgs {
@@ -120,7 +123,8 @@ pub async fn get(context: &Context, args: GetArgs) -> Result<()> {
         Wanted::Folder(none) if none.is_empty() => bail!("it has no outputs"),
         Wanted::Folder(_) => None,
     };
-    let signals = fetch(client.files().stage_get(what, &path, fetch_progress())).await?;
+    let signals =
+        fetch(client.files().stage_get(what, &path, download_guard(), fetch_progress())).await?;
     // A get that fails leaves nothing, so no signal may fail it from here on.
     std::mem::forget(signals);
     let json = json!({ "handle": handle.map(|it| it.to_string()), "path": path.to_string_lossy() });

@@ -20,7 +20,7 @@ use kiln_store::Piece;
 use kiln_types::{Handle, Item, Object, PackId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Context, objects::fetch};
+use crate::{Context, jobs::outputs::download_guard, objects::fetch};
 
 const COPY_BYTES: usize = 1 << 20;
 const LOOKUPS_AT_ONCE: usize = 32;
@@ -94,7 +94,9 @@ impl Description {
             None => self.pieces(std::iter::empty())?,
         };
         let store = client.as_ref().map(Client::store);
-        fetch(stage_pieces(store, self.handle()?, pieces, path)).await.map(std::mem::forget)
+        fetch(stage_pieces(store, self.handle()?, pieces, path, download_guard()))
+            .await
+            .map(std::mem::forget)
     }
 
     fn stored(&self) -> impl Iterator<Item = (&String, &InTree)> {

@@ -271,6 +271,24 @@ fn a_map_that_seeds_itself_costs_a_task_no_reuse() {
     assert_eq!(report["tasks_reused"], 1, "it ran again");
 }
 
+/// This is an open bug: see journal/bugs/tasks-command-repeats-its-date-and-ids.md.
+#[test]
+#[should_panic(expected = "it drew the same bytes")]
+fn a_tasks_command_draws_new_bytes_in_each_job() {
+    let cluster = Cluster::start_with("--nodes 1");
+    cluster.write("src/a", "text");
+    let call =
+        ["run", "--no-fetch", &*TASKS, "run_all", &TOOL, &cluster.path("src"), r#"[["random"]]"#];
+    let mut drawn = std::collections::HashSet::new();
+    // A result is recorded a moment after its job has ended.
+    for _ in 0..50 {
+        assert!(
+            drawn.insert(cluster.kiln(&call).ok()["result"].to_string()),
+            "it drew the same bytes"
+        );
+    }
+}
+
 #[test]
 fn a_task_runs_many_commands_and_gets_the_same_results_when_a_node_is_killed() {
     let cluster = Cluster::start_with("--nodes 4 --slots 2");
@@ -460,4 +478,14 @@ fn a_moved_file_keeps_its_time_and_an_edited_one_its_other_names() {
     fs::hard_link(cluster.path("src/e/a"), cluster.path("other")).unwrap();
     let mut running = exec(&cluster, &flags, &["append /src/e/a more"]);
     assert!(!running.finish().0 && running.stderr().contains("hard link"));
+}
+
+#[test]
+fn a_compile_that_reads_the_clock_is_not_reused() {
+    let cluster = Cluster::start_with("--nodes 1");
+    cluster.write("src/a", "text");
+    for (step, is_reused) in [("name", true), ("day", false)] {
+        let runs = [(); 2].map(|()| reused_and_printed(&cluster, &AS_COMPILER, &[step]).0);
+        assert_eq!(runs, [false, is_reused], "{step}");
+    }
 }

@@ -183,7 +183,8 @@ fn work_bytes(scanned: &ScannedEntry) -> u64 {
     children.fold(own_bytes.saturating_add(OPENING_BYTES), u64::saturating_add)
 }
 
-fn delete_unused(folder: &Path) -> io::Result<()> {
+/// Deletes the files in `folder` that have not been used for a long time.
+pub fn delete_unused(folder: &Path) -> io::Result<()> {
     for entry in fs::read_dir(folder)?.flatten() {
         let used = entry.metadata().and_then(|metadata| metadata.modified());
         if used.is_ok_and(|used| used.elapsed().is_ok_and(|age| age > KEEP_UNUSED)) {

@@ -24,6 +24,7 @@ use std::{
 
 pub use hard_links::LinkedName;
 pub use ignore::{IGNORE_FILE, IgnoreFile};
+pub(crate) use index::delete_unused;
 use kiln_types::{Handle, PackId};
 pub use privacy::{Exclusion, Ignores, is_ignored};
 pub(super) use read::{CheckedFile, hash_file};

@@ -22,6 +22,8 @@ pub enum Executable {
     AsStaged,
     /// Also if the old one was. A blob has no mode, and a WASI program cannot change one.
     AlsoIfOldWas,
+    /// If the old one is. The command left that bit as it found it, and the user may have changed it since.
+    AsOld,
 }
 
 /// The permissions that a file or a folder is to have.
@@ -102,10 +104,10 @@ fn keep_access(new: &File, old: &Stat, old_file: Option<File>, access: Access) -
         set_tags(new, &tags_of(old_file))?;
     }
     let mut mode = old.st_mode & if file_type(old) == FileType::Directory { 0o7777 } else { 0o777 };
-    let is_as_staged = matches!(access, Access::Inherited { executable: Executable::AsStaged, .. });
+    let is = |rule| matches!(access, Access::Inherited { executable, .. } if executable == rule);
     match (staged.st_mode & 0o100 != 0, mode & 0o100 != 0) {
-        (true, false) => mode |= 0o100 | (mode & 0o044) >> 2,
-        (false, true) if is_as_staged => mode &= !0o111,
+        (true, false) if !is(Executable::AsOld) => mode |= 0o100 | (mode & 0o044) >> 2,
+        (false, true) if is(Executable::AsStaged) => mode &= !0o111,
         _ => {}
     }
     mode = access.of_existing(mode);

@@ -35,7 +35,7 @@ pub enum Content {
 pub enum Found {
     /// Only this, which the command was shown. It may be the only copy.
     Shown(Content),
-    /// Any file or symlink, as when a program writes without looking.
+    /// Any file or symlink. A [`DownloadGuard`](super::DownloadGuard) sees that none is lost.
     AnyFile,
     /// Anything, with all that is in it.
     Anything,
@@ -99,6 +99,11 @@ impl From<&Item> for Content {
             Item::Symlink(target) => Self::Symlink(target.into()),
         }
     }
+}
+
+/// What stands for a symlink where a file has the hash in its handle.
+pub fn hash_of_symlink(target: &OsStr) -> [u8; 32] {
+    blake3::derive_key("kiln symlink's target", target.as_encoded_bytes())
 }
 
 /// Whether a path failed because a folder on its way is missing, or is no folder.

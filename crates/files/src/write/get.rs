@@ -9,7 +9,7 @@ use kiln_types::{Handle, Item, Object, ObjectKind};
 use rustix::fs::FileType;
 
 use super::{
-    Staged, Wanted,
+    DownloadGuard, Staged, Wanted,
     access::{Access, Executable},
     change::{Change, Content, Found},
     download::{Download, Place},
@@ -17,18 +17,25 @@ use super::{
 };
 use crate::{LocalFiles, Result, folder::Folder, local_error};
 
+const FILE_IS_THERE: &str = "a file is there already; remove it, or choose another path";
+
 impl LocalFiles {
-    /// Writes `object` at `path`, or fails and leaves `path` as it was. A file replaces a file, and
-    /// a folder only an empty folder. `progress` is given the bytes written so far.
+    /// Writes `object` at `path`, or fails and leaves `path` as it was. It replaces only what is
+    /// empty or the same. `progress` is given the bytes written so far.
     pub async fn get(&self, object: &Object, path: &Path, progress: impl Fn(u64)) -> Result<()> {
-        self.stage_get(Wanted::Item(object.clone().into()), path, progress).await?.commit().await
+        let refuse = Box::new(|_: &Path, _| Err(io::Error::other(FILE_IS_THERE)));
+        let (wanted, guard) =
+            (Wanted::Item(object.clone().into()), DownloadGuard::new(refuse, None));
+        self.stage_get(wanted, path, guard, progress).await?.commit().await
     }
 
-    /// The part of [`Self::get`] that can be abandoned. `wanted` is a file or a folder.
+    /// The part of [`Self::get`] that can be abandoned. `wanted` is a file or a folder. A file replaces
+    /// any file that `guard` lets go.
     pub async fn stage_get(
         &self,
         wanted: Wanted,
         path: &Path,
+        guard: DownloadGuard,
         progress: impl Fn(u64),
     ) -> Result<Staged> {
         let kind = match wanted {
@@ -38,7 +45,7 @@ impl LocalFiles {
         let (staging, place) = prepare(path, kind).await?;
         let (left, items) = (wanted.content(), vec![(place.clone(), wanted)]);
         Download::new(&self.store, &staging, Default::default()).run(items, progress).await?;
-        Ok(staged(staging, place, kind, left))
+        Ok(staged(staging, place, kind, left, guard))
     }
 }
 
@@ -49,11 +56,12 @@ pub async fn stage_pieces(
     handle: Handle,
     pieces: Vec<Piece>,
     path: &Path,
+    guard: DownloadGuard,
 ) -> Result<Staged> {
     let (staging, place) = prepare(path, handle.kind).await?;
     Download::new(store, &staging, Default::default()).run_pieces(place.clone(), pieces).await?;
     let left = Wanted::Item(Object::from(handle).into()).content();
-    Ok(staged(staging, place, handle.kind, left))
+    Ok(staged(staging, place, handle.kind, left, guard))
 }
 
 async fn prepare(path: &Path, kind: ObjectKind) -> Result<(Staging, Place)> {
@@ -69,7 +77,13 @@ async fn prepare(path: &Path, kind: ObjectKind) -> Result<(Staging, Place)> {
     Ok((Staging::new(target, parent).await?, Place::new(0, name)))
 }
 
-fn staged(staging: Staging, place: Place, kind: ObjectKind, left: Content) -> Staged {
+fn staged(
+    staging: Staging,
+    place: Place,
+    kind: ObjectKind,
+    left: Content,
+    mut guard: DownloadGuard,
+) -> Staged {
     let plan = move |site: &Site| {
         let name = place.path.as_os_str();
         check_replaceable(&site.target, name, kind)
@@ -79,8 +93,9 @@ fn staged(staging: Staging, place: Place, kind: ObjectKind, left: Content) -> St
             _ => Found::AnyFile,
         };
         let access = Access::inherited(Executable::AlsoIfOldWas);
+        guard.expect(site, [(&*place.path, &left)]);
         let change = Change { found, left, staged: Some(place.staged), access };
-        Ok(site.apply(&[(place.path, change)].into()).map(drop)?)
+        Ok(guard.apply(site, &[(place.path, change)].into())?)
     };
     Staged { staging, plan: Box::new(plan) }
 }
@@ -93,9 +108,7 @@ fn check_replaceable(folder: &Folder, name: &OsStr, kind: ObjectKind) -> io::Res
         (Some(FileType::Directory), _) => {
             "a folder is there already; remove it, or choose another path"
         }
-        (Some(FileType::RegularFile), _) => {
-            "a file is there already; remove it, or choose another path"
-        }
+        (Some(FileType::RegularFile), _) => FILE_IS_THERE,
         // An earlier download may have made it, so it is not followed either.
         (Some(FileType::Symlink), _) => "a symlink is there; remove it, or name what it leads to",
         _ => "not a file or a folder; choose another path",

@@ -1,20 +1,20 @@
 //! Keeps a job's outputs from destroying the user's work.
 //!
-//! A file that an output displaces is saved first, unless the folder's mark says that an earlier run
+//! A file or a symlink that an output displaces is saved first, unless the folder's mark says that an earlier run
 //! wrote it. If it is one of the job's inputs, and has been edited since it was stored, the run fails.
 
 use std::{
     collections::{BTreeSet, HashMap},
-    fs::File,
     io,
     path::{Path, PathBuf},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use kiln_types::{Handle, Object};
+use kiln_types::Object;
 
 use super::{
     change::{Content, Refusal, leads_nowhere},
+    edits::Edit,
     is_temporary,
     mark::{MARK, Receipt},
     moves::Glance,
@@ -26,12 +26,12 @@ use crate::{LocalFiles, Result, folder::file_type, local::is_ignored};
 /// A file that was changed more recently than this may be changed again without getting another time.
 const COARSEST_TICK: Duration = Duration::from_secs(3);
 
-/// Saves a file that is about to go, durably. It is given the file's path and handle too.
-pub type Save = Box<dyn FnMut(&Path, Handle, File) -> io::Result<()> + Send>;
+/// Saves what is about to go from a path, durably.
+pub type Save = Box<dyn FnMut(&Path, Edit) -> io::Result<()> + Send>;
 
 /// Judges each file that a job's outputs displace.
 pub struct Guard {
-    save: Save,
+    pub(super) save: Save,
     /// What is both an input and an output. These paths and those below lead through no symlink.
     input_tops: Vec<PathBuf>,
     /// What was stored of those.
@@ -112,15 +112,19 @@ impl Guard {
         let is_at_rest = long_ago.is_ok_and(|it| stat.st_mtime < it.as_secs() as i64);
         let content = Content::of(&folder, name);
         if passed.is_none_or(|it| it.0 != content) {
-            let receipt =
-                if let Content::File(it) = content { Some(Receipt::new(path, it)) } else { None };
-            match (receipt.filter(|it| self.receipts.contains(it)), &content) {
+            match (Receipt::of(path, &content).filter(|it| self.receipts.contains(it)), &content) {
                 (Some(receipt), _) => _ = self.displaced.insert(receipt),
                 _ if self.is_edited_input(path, &content) => {
                     return Err(Refusal::Changed(path.into()));
                 }
                 (_, &Content::File(handle)) => {
-                    (self.save)(&site.path.join(path), handle, folder.open_file(name)?)?;
+                    (self.save)(
+                        &site.path.join(path),
+                        Edit::File(handle, folder.open_file(name)?),
+                    )?;
+                }
+                (_, Content::Symlink(target)) => {
+                    (self.save)(&site.path.join(path), Edit::Symlink(target.clone()))?;
                 }
                 (_, Content::Other) if file_type(&stat).is_file() => {
                     let why = "an output is to replace it, but it cannot be read whole, and so not saved; \

@@ -2,7 +2,7 @@
 //!
 //! A mark can be copied along with the outputs, so it says which folder it was made for. It does so
 //! in two ways, and either will do: one survives a move, and the other a restore from a cache.
-//! It goes on with a receipt for each file that Kiln has written there.
+//! It goes on with a receipt for each file and symlink that Kiln has written there.
 
 use std::{
     collections::BTreeSet,
@@ -13,10 +13,13 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-use kiln_types::Handle;
 use rustix::fs::{FileType, Mode, OFlags, openat, renameat};
 
-use super::{is_temporary, staging::Site};
+use super::{
+    change::{Content, hash_of_symlink},
+    is_temporary,
+    staging::Site,
+};
 use crate::{Result, StoreError, folder::Folder, local_error};
 
 /// The name of the mark. No scan takes it.
@@ -25,18 +28,25 @@ const TEXT: &str = "`kiln run` writes a job's outputs here, and replaces any of 
 /// All but the receipts is within this much.
 const MAX_BYTES: u64 = 4096;
 
-/// Says that Kiln wrote some bytes at some path in the folder.
+/// Says that Kiln wrote some content at some path in the folder.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Receipt {
     /// [`Self::top_of`] the path.
     pub top: u64,
-    file: u64,
+    /// A hash of the content and the path.
+    pub file: u64,
 }
 
 impl Receipt {
-    pub fn new(path: &Path, bytes: Handle) -> Self {
-        let file = short_hash(&[&bytes.hash, path.as_os_str().as_encoded_bytes()].concat());
-        Self { top: Self::top_of(path), file }
+    /// Only a file or a symlink has one.
+    pub fn of(path: &Path, content: &Content) -> Option<Self> {
+        let hash = match content {
+            Content::File(handle) => handle.hash,
+            Content::Symlink(target) => hash_of_symlink(target),
+            _ => return None,
+        };
+        let file = short_hash(&[&hash, path.as_os_str().as_encoded_bytes()].concat());
+        Some(Self { top: Self::top_of(path), file })
     }
 
     /// Stands for the first name of `path`.
@@ -51,7 +61,7 @@ impl Receipt {
     }
 }
 
-fn short_hash(bytes: &[u8]) -> u64 {
+pub fn short_hash(bytes: &[u8]) -> u64 {
     let hash = blake3::hash(bytes);
     u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
 }

@@ -2,7 +2,8 @@
 //! removes, so a file that the program renamed is here under both names afterwards.
 //!
 //! Where a path leads back to the file that the program saw there, the result is written *in place*:
-//! only over what was stored. Elsewhere it is written as any program's output is.
+//! only over what was stored. Elsewhere the program knew nothing of what it replaces, so that is
+//! saved, unless an earlier download wrote it.
 
 use std::{
     cell::LazyCell,
@@ -19,7 +20,7 @@ use rustix::fs::FileType;
 use tokio::task::spawn_blocking;
 
 use super::{
-    Original, Originals, Save, Staged, Wanted,
+    DownloadGuard, Edit, Original, Originals, Staged, Wanted,
     access::{Access, Executable},
     change::{Change, Content, Found, Refusal, stat_at},
     dates::{Dates, Period, changed_ns, is_since, modified_ns, set_time},
@@ -79,6 +80,10 @@ struct Draft {
     edited: HashSet<PathBuf>,
     /// The files that the program saw under other paths.
     seen_as: HashMap<PathBuf, PathBuf>,
+    /// The paths at which the program was not shown what the target has.
+    unseen: HashSet<PathBuf>,
+    /// Those of them at which another mount hid a mounted file.
+    covered: HashSet<PathBuf>,
 }
 
 impl LocalFiles {
@@ -90,7 +95,7 @@ impl LocalFiles {
         effects: &Effects,
         path: &Path,
         originals: Originals,
-        save: Save,
+        guard: DownloadGuard,
         progress: impl Fn(u64),
     ) -> Result<Staged> {
         let dates = effects.dates.clone();
@@ -104,7 +109,7 @@ impl LocalFiles {
         let draft = Merge::new(self, &originals, path).draft(effects, noted.into_inner()).await?;
         let draft = Draft { period, ..draft };
         staging.target_lock = Some(Lock::take(&to_lock, path).await?);
-        Ok(Staged { staging, plan: Box::new(move |site| draft.carry_out(site, &originals, save)) })
+        Ok(Staged { staging, plan: Box::new(move |site| draft.carry_out(site, &originals, guard)) })
     }
 
     /// All that a program removed or moved away from the mounts that are in place in the folder
@@ -185,15 +190,20 @@ impl<'a> Merge<'a> {
                 None if left == Content::Folder => Found::AnyFile,
                 None => self.unseen_at(&path, &mut draft).await?,
             };
+            let runs = |it: &Item| matches!(it, Item::File { executable: true, .. });
             if let Some(given) = given.as_ref().filter(|it| left == (*it).into())
                 && left != Content::Folder
             {
-                let runs = |it: &Item| matches!(it, Item::File { executable: true, .. });
                 draft.unchanged.push((path.clone(), [given, &item].map(runs)));
             }
-            let executable = match effects.modes.is_some() && given.is_some() {
-                true => Executable::AsStaged,
-                false => Executable::AlsoIfOldWas,
+            // A blob has no executable bit, but a native program lists any change to a mounted one's.
+            let is_mount = self.originals.showing(&path).is_some_and(|it| it.1 == Path::new(""));
+            let executable = match (&given, effects.modes.is_some()) {
+                (Some(given), is_native) if runs(given) == runs(&item) || is_mount && is_native => {
+                    Executable::AsOld
+                }
+                (Some(_), true) => Executable::AsStaged,
+                _ => Executable::AlsoIfOldWas,
             };
             let limit = match left == Content::Folder && !self.real_path.join(&path).is_dir() {
                 true => self.originals.mode_for_copy(&path, 0o777),
@@ -246,39 +256,71 @@ impl<'a> Merge<'a> {
     /// seen that file under another path.
     async fn unseen_at(&self, path: &Path, draft: &mut Draft) -> Result<Found> {
         let real_path = self.real_path.join(path);
+        let mut is_mounted = self.originals.around(path).iter().any(|it| self.is_in_place(it.0));
+        if !self.originals.showing(path).is_some_and(|it| self.is_in_place(it.0)) {
+            draft.unseen.insert(path.into());
+        }
         for mount in &self.originals.mounts {
-            if let Ok(rest) = real_path.strip_prefix(&self.real_mounts[&*mount.path])
-                && let Some(item @ (Item::File { .. } | Item::Symlink(_))) =
-                    self.stored(mount, rest).await?
+            let real_mount = &self.real_mounts[&*mount.path];
+            let Ok(rest) = real_path.strip_prefix(real_mount) else { continue };
+            // A target that is ignored as a whole, or was not there yet, is no part of the mount.
+            is_mounted |= match self.real_path.strip_prefix(real_mount) {
+                Ok(target) if !is_mounted => self.stored(mount, target).await?.is_some(),
+                _ => true,
+            };
+            if let Some(item @ (Item::File { .. } | Item::Symlink(_))) =
+                self.stored(mount, rest).await?
             {
-                draft.seen_as.insert(path.into(), mount.inside.join(rest));
-                return Ok(Found::Shown((&item).into()));
+                let other = PathBuf::from_iter(mount.inside.iter().chain(rest));
+                if self.originals.showing(&other).is_some_and(|it| std::ptr::eq(it.0, mount)) {
+                    draft.unseen.insert(path.into());
+                    draft.seen_as.insert(path.into(), other);
+                    return Ok(Found::Shown((&item).into()));
+                }
+                draft.covered.insert(path.into());
             }
         }
-        let is_in_place = self.originals.around(path).iter().any(|it| self.is_in_place(it.0));
-        Ok(if is_in_place { Found::Shown(Content::Nothing) } else { Found::AnyFile })
+        Ok(if is_mounted { Found::Shown(Content::Nothing) } else { Found::AnyFile })
     }
 }
 
 impl Draft {
-    /// Saves each file that is to be replaced, if the program may have put the only copy in its scratch
-    /// folder.
-    fn save_parked(&self, site: &Site, mut save: Save) -> io::Result<()> {
+    /// Saves each mounted file that is to be replaced, if the program saw it only under another path, or
+    /// may have put the only copy in its scratch folder.
+    fn save_mounted(&self, site: &Site, guard: &mut DownloadGuard) -> io::Result<()> {
         let arrivals = self.arrivals();
         for (path, change) in &self.changes {
-            let Found::Shown(Content::File(old)) = change.found else { continue };
-            let stays = change.left == Content::File(old) || arrivals.contains(&old);
-            if stays || !self.in_scratch.may_hold(self.seen_as.get(path).unwrap_or(path), false) {
+            let Found::Shown(old) = &change.found else { continue };
+            let may_be_parked = matches!(old, Content::File(it) if !arrivals.contains(it))
+                && self.in_scratch.may_hold(self.seen_as.get(path).unwrap_or(path), false);
+            let is_unseen = self.seen_as.contains_key(path) && !guard.is_spare(path, old);
+            if change.left == *old || !(may_be_parked || is_unseen) {
                 continue;
-            } else if Content::at(&site.target, path) != Content::File(old) {
+            } else if Content::at(&site.target, path) != *old {
                 // Applying the change decides what that means.
                 continue;
             }
             let (folder, name) = site.target.locate(path)?;
-            save(&site.path.join(path), old, folder.open_file(name)?)
+            let edit = match old {
+                Content::File(handle) => Edit::File(*handle, folder.open_file(name)?),
+                Content::Symlink(target) => Edit::Symlink(target.clone()),
+                _ => continue,
+            };
+            (guard.guard.save)(&site.path.join(path), edit)
                 .map_err(|it| site.error_at(path, it))?;
         }
         Ok(())
+    }
+
+    /// Lets the result replace an earlier download in a mounted folder, though the program did not see it.
+    fn allow_own(&mut self, site: &Site, guard: &DownloadGuard) {
+        for (path, change) in self.changes.iter_mut().filter(|it| self.unseen.contains(it.0)) {
+            if change.found == Found::Shown(Content::Nothing)
+                && guard.is_spare(path, &Content::at(&site.target, path))
+            {
+                change.found = Found::AnyFile;
+            }
+        }
     }
 
     /// The bytes that come to paths which did not have them.
@@ -288,15 +330,15 @@ impl Draft {
             .collect()
     }
 
-    fn carry_out(mut self, site: &Site, originals: &Originals, save: Save) -> io::Result<()> {
-        let mut listings = Listings::default();
-        for (path, change) in &mut self.changes {
-            let checked = check_place(site, path, change, originals, &mut listings);
-            checked.map_err(|error| site.error_at(path, error))?;
-        }
-        self.check_unlinked(site, originals)?;
-        self.check_removed(site)?;
-        self.check_modes(site)?;
+    fn carry_out(
+        mut self,
+        site: &Site,
+        originals: &Originals,
+        mut guard: DownloadGuard,
+    ) -> io::Result<()> {
+        guard.expect(site, self.unseen.iter().map(|it| (&**it, &self.changes[it].left)));
+        self.allow_own(site, &guard);
+        self.check(site, originals)?;
         let times_ns = self.period.times_ns(originals);
         let known = |path: &Path| {
             times_ns.get(path).copied().or_else(|| self.period.moved_ns(originals, path))
@@ -316,7 +358,7 @@ impl Draft {
         for (path, _) in self.changes.iter().filter(|it| it.1.staged.is_some()) {
             check_replaceable(site, path, &linked).map_err(|error| site.error_at(path, error))?;
         }
-        self.save_parked(site, save)?;
+        self.save_mounted(site, &mut guard)?;
         for (path, change) in &self.changes {
             change.staged.iter().for_each(|it| set_time(&site.staging, it, time_of(path)));
         }
@@ -338,9 +380,14 @@ impl Draft {
             let changed_ns = old_ns.filter(|&it| is_since(self.period.began_ns, it));
             Some((path, known(path).or(kept_ns)?.max(changed_ns.unwrap_or(i128::MIN))))
         }));
-        match site.apply(&self.changes) {
+        match guard.apply(site, &self.changes) {
             Err(Refusal::Changed(path)) if self.was_hidden(site, &path) => {
-                return Err(hidden(&path));
+                return Err(hidden(&path, &format!("a {IGNORE_FILE}")));
+            }
+            Err(Refusal::Changed(path))
+                if path.strip_prefix(&site.path).is_ok_and(|it| self.covered.contains(it)) =>
+            {
+                return Err(hidden(&path, "another mount"));
             }
             applied => applied?,
         };
@@ -356,6 +403,17 @@ impl Draft {
             }
         }
         Ok(())
+    }
+
+    fn check(&mut self, site: &Site, originals: &Originals) -> io::Result<()> {
+        let mut listings = Listings::default();
+        for (path, change) in &mut self.changes {
+            let checked = check_place(site, path, change, originals, &mut listings);
+            checked.map_err(|error| site.error_at(path, error))?;
+        }
+        self.check_unlinked(site, originals)?;
+        self.check_removed(site)?;
+        self.check_modes(site)
     }
 
     /// Those in which the program added or replaced something. To edit a file is neither.
@@ -486,9 +544,9 @@ fn check_replaceable(site: &Site, path: &Path, linked: &HashSet<PathBuf>) -> io:
     )))
 }
 
-fn hidden(path: &Path) -> io::Error {
+fn hidden(path: &Path, by: &str) -> io::Error {
     io::Error::other(format!(
-        "{}: a {IGNORE_FILE} hid this file from the program, which would now replace it; remove it, \
+        "{}: {by} hid this file from the program, which would now replace it; remove it, \
          or choose another folder",
         path.display()
     ))

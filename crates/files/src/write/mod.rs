@@ -2,14 +2,15 @@
 //!
 //! Every write has two phases. First all that is needed is downloaded into a [`staging`] folder. That
 //! can be abandoned at any time, and leaves nothing. Then [`apply`] makes the changes, all or none.
-//! It keeps two rules:
+//! It keeps three rules:
 //!
 //! 1. A [`change`] replaces or removes only what its command found. [`plan`] checks that first, and
 //!    [`moves`] checks it again on each file that it has displaced.
 //! 2. The only copy of a user's bytes is never where Kiln would delete it. The [`journal`] sees to that.
+//! 3. A file goes only if the program was given it at that very path, or Kiln wrote it there, or a copy
+//!    is saved. The [`guard`] sees to that, with the [`download_guard`]'s receipts for `get` and `exec`.
 //!
 //! `kiln run` changes its own folder through a [`switch`] where it can, so that no reader sees a part.
-//! Its [`guard`] saves what is the user's there.
 //!
 //! Nothing is written outside the target, since no name in a tree can have a `/` or be `..`, and
 //! since every path is reached from an open [`Folder`](super::folder::Folder), through no symlink.
@@ -20,6 +21,7 @@ mod apply;
 mod change;
 mod dates;
 mod download;
+mod download_guard;
 mod edits;
 mod get;
 mod guard;
@@ -44,7 +46,8 @@ use std::{
 use change::Content;
 pub use dates::Dates;
 pub use download::{close, write_with_holes};
-pub use edits::save_edit;
+pub use download_guard::DownloadGuard;
+pub use edits::{Edit, save_edit};
 pub use get::stage_pieces;
 pub use guard::{Guard, Save};
 use kiln_types::Item;

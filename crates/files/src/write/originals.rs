@@ -40,6 +40,12 @@ impl Original {
         real(&there) == real(&self.path)
             || Folder::open(&there).is_ok_and(|it| it.is_at(&self.path))
     }
+
+    /// Whether any part of a tree that is written to the folder `target` can land on it.
+    pub fn overlaps(&self, target: &Path) -> bool {
+        let (own, real_target) = (real(&self.path), real(target));
+        own.starts_with(&real_target) || real_target.starts_with(own) || self.is_in_place(target)
+    }
 }
 
 /// Where `path` leads, or would if its last names were there.

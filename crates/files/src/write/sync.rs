@@ -160,7 +160,7 @@ impl LocalFiles {
         let new = noted
             .into_inner()
             .into_iter()
-            .filter_map(|(place, item)| receipt_for(&place.path, &item));
+            .filter_map(|(place, item)| Receipt::of(&place.path, &(&item).into()));
         written.extend(new);
         let plan = move |site: &Site| {
             release_and_record(site, &mut guard, (&steps, &aliases), &tops, written)?;
@@ -223,7 +223,7 @@ impl LocalFiles {
                 if !is_same(target, &path, &item, found).await? {
                     return changed(path, vec![SyncChange::Replace(Wanted::Item(item))]);
                 }
-                unchanged.lock().extend(receipt_for(&path, &item));
+                unchanged.lock().extend(Receipt::of(&path, &(&item).into()));
                 links.lock().note_unchanged(&path, item);
                 return changed(path, Vec::new());
             }
@@ -244,14 +244,6 @@ impl LocalFiles {
                 return Ok(entries);
             }
         }
-    }
-}
-
-fn receipt_for(path: &Path, item: &Item) -> Option<Receipt> {
-    if let Item::File { object, .. } = item {
-        Some(Receipt::new(path, object.handle))
-    } else {
-        None
     }
 }
 

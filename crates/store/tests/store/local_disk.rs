@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use kiln_files::{Guard, LocalFiles, LocalPath, Original, Originals, Wanted};
+use kiln_files::{DownloadGuard, Edit, Guard, LocalFiles, LocalPath, Original, Originals, Wanted};
 use kiln_store::{StoreClient, StoreError};
 use kiln_types::Object;
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
@@ -72,7 +72,7 @@ impl Disk {
         let (local, once) = (LocalPath::from(&self.path("out")), Once::new());
         fs::create_dir_all(&local.path).unwrap();
         self.files
-            .stage_sync(local, entries, Guard::new(Box::new(|_, _, _| Ok(()))), |_| {
+            .stage_sync(local, entries, Guard::new(Box::new(|_, _| Ok(()))), |_| {
                 once.call_once(&midway)
             })
             .await?
@@ -225,7 +225,7 @@ async fn outputs_change_all_at_once_and_their_folders_stay_the_same_folders() {
         let staged = disk.files.stage_sync(
             LocalPath::from(&out),
             entries,
-            Guard::new(Box::new(|_, _, _| Ok(()))),
+            Guard::new(Box::new(|_, _| Ok(()))),
             |_| {},
         );
         staged.await.unwrap().commit().await.unwrap();
@@ -268,7 +268,7 @@ async fn another_programs_saves_neither_fail_nor_are_lost_while_the_outputs_chan
         let staged = disk.files.stage_sync(
             LocalPath::from(&out),
             entries,
-            Guard::new(Box::new(|_, _, _| Ok(()))),
+            Guard::new(Box::new(|_, _| Ok(()))),
             |_| {},
         );
         staged.await.unwrap().commit().await.unwrap();
@@ -310,7 +310,7 @@ async fn a_large_output_that_stays_as_it_is_is_not_read_again_after_others_have_
         let staged = disk.files.stage_sync(
             local.clone(),
             entries,
-            Guard::new(Box::new(|_, _, _| Ok(()))),
+            Guard::new(Box::new(|_, _| Ok(()))),
             |_| {},
         );
         staged.await.unwrap().commit().await.unwrap();
@@ -358,7 +358,13 @@ async fn a_private_folder_that_was_moved_onto_a_public_one_stays_private() {
         edited: Default::default(),
     };
     disk.files
-        .stage_merge(&effects, &work, originals, Box::new(|_, _, _| Ok(())), |_| {})
+        .stage_merge(
+            &effects,
+            &work,
+            originals,
+            DownloadGuard::new(Box::new(|_, _| Ok(())), None),
+            |_| {},
+        )
         .await
         .unwrap()
         .commit()
@@ -511,7 +517,7 @@ async fn an_output_may_replace_an_input_only_as_it_was_stored() {
     let inputs = [(out.clone(), disk.files.put_path(&out, |_| {}).await.unwrap().object)];
     let new = disk.tree_of(&[("page", "new")]).await;
     let stage = async || {
-        let guard = disk.files.guard(&inputs, &tops, Box::new(|_, _, _| Ok(()))).await?;
+        let guard = disk.files.guard(&inputs, &tops, Box::new(|_, _| Ok(()))).await?;
         let entries = [("game".into(), Wanted::Item(new.clone().into()))].into();
         disk.files.stage_sync(LocalPath::from(&out), entries, guard, |_| {}).await
     };
@@ -541,7 +547,8 @@ async fn a_file_that_is_edited_between_its_check_and_its_move_is_saved_again() {
         disk.sync(&disk.tree_of(&[("page", "old")]).await, || ()).await.unwrap();
         disk.write("out/game/page", "one");
         let (sender, saved) = std::sync::mpsc::channel();
-        let guard = Guard::new(Box::new(move |path, _, file| {
+        let guard = Guard::new(Box::new(move |path, edit| {
+            let Edit::File(_, file) = edit else { panic!("{path:?} is no file") };
             let text = std::io::read_to_string(file)?;
             sender.send(text.clone()).unwrap();
             if text == "one" { fs::write(path, "two") } else { Ok(()) }
@@ -553,4 +560,56 @@ async fn a_file_that_is_edited_between_its_check_and_its_move_is_saved_again() {
         assert_eq!(Vec::from_iter(saved.try_iter()), ["one", "two"]);
         assert_eq!(fs::read_to_string(disk.path("out/game/page")).unwrap(), "new");
     }
+}
+
+/// A way to save, and what it was given: each file's text, and each symlink's target.
+fn noting_saves() -> (kiln_files::Save, mpsc::Receiver<String>) {
+    let (sender, saved) = mpsc::channel();
+    let save = move |_: &Path, edit| {
+        let text = match edit {
+            Edit::File(_, file) => std::io::read_to_string(file)?,
+            Edit::Symlink(target) => target.into_string().unwrap(),
+        };
+        sender.send(text).map_err(std::io::Error::other)
+    };
+    (Box::new(save), saved)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_saves_the_symlinks_that_the_user_added_or_changed_and_not_its_own() {
+    let disk = Disk::new();
+    let run = async |target: &str| {
+        let source = disk.path(target);
+        fs::create_dir(&source).unwrap();
+        symlink(target, source.join("data")).unwrap();
+        let tree = disk.files.put_path(&source, |_| {}).await.unwrap().object;
+        let (entries, (save, saved)) =
+            ([("game".into(), Wanted::Item(tree.into()))], noting_saves());
+        let local = LocalPath::from(&disk.path("out"));
+        let staged = disk.files.stage_sync(local, entries.into(), Guard::new(save), |_| {});
+        staged.await.unwrap().commit().await.unwrap();
+        Vec::from_iter(saved.try_iter())
+    };
+    assert!(run("first").await.is_empty() && run("second").await.is_empty());
+    fs::remove_file(disk.path("out/game/data")).unwrap();
+    symlink("my-data", disk.path("out/game/data")).unwrap();
+    symlink("my-mods", disk.path("out/game/mods")).unwrap();
+    assert_eq!(run("third").await, ["my-data", "my-mods"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_get_saves_the_file_that_it_replaces_unless_an_earlier_get_wrote_it() {
+    let disk = Disk::new();
+    let get = async |text: &'static str| {
+        let (blob, (save, saved)) = (disk.client.put_bytes(text.into()).await, noting_saves());
+        let (wanted, path) = (Wanted::Item(blob.unwrap().object.into()), disk.path("got"));
+        let guard = DownloadGuard::new(save, Some(disk.path("receipts")));
+        disk.files.stage_get(wanted, &path, guard, |_| {}).await.unwrap().commit().await.unwrap();
+        assert_eq!(fs::read_to_string(path).unwrap(), text);
+        String::from_iter(saved.try_iter())
+    };
+    disk.write("got", "mine");
+    assert_eq!([get("one").await, get("two").await], ["mine", ""]);
+    disk.write("got", "edited");
+    assert_eq!(get("three").await, "edited");
 }

@@ -162,3 +162,69 @@ fn a_command_fails_if_it_leaves_extended_attributes() {
     }
     farm.printed(&[], ":>/tmp/n; ./tag /tmp/n; cp -a a d e");
 }
+
+/// The text of the copy that a command says it has saved.
+fn saved_text(said: &str) -> String {
+    fs::read_to_string(said.trim().split_once("it is saved as ").expect(said).1).unwrap()
+}
+
+#[test]
+fn a_file_that_another_mount_hid_is_not_replaced() {
+    let farm = Farm::start("--nodes 1");
+    farm.prepare(FILES);
+    let file = farm.cluster.write("release/f", "release");
+    let (folder, out) = (farm.cluster.path("release"), farm.cluster.path(""));
+    let handle = farm.cluster.put(&folder);
+    for over in [folder + "::/src/d", file + "::/src/d/f", handle + "::/src/d"] {
+        let mut running = farm.sh(&["--dir", &over, "-o", &out], "echo more >>d/f");
+        assert!(!running.finish().0 && running.stderr().contains("another mount hid"), "{over}");
+        assert_eq!(farm.texts("d/f"), "f");
+    }
+}
+
+#[test]
+fn a_file_that_the_program_was_not_shown_at_its_path_is_refused_or_saved_unless_kiln_wrote_it() {
+    let farm = Farm::start("--nodes 1");
+    farm.prepare("printf 'ini\\nout\\n' >.kilnignore; mkdir out; for it in ini a out/a; do printf $it >$it; done");
+    farm.cluster.write("elsewhere/a", "elsewhere/a");
+    let run = |out: &str, script: &str| {
+        let mut running = farm.sh(&["-o", &farm.cluster.path(out)], script);
+        (running.finish().0, running.stderr())
+    };
+    let (succeeded, said) = run("src", "printf new >/ini");
+    assert!(!succeeded && said.contains(".kilnignore hid") && farm.texts("ini") == "ini", "{said}");
+    for (out, old) in [("src", "a"), ("src/out", "out/a"), ("elsewhere", "elsewhere/a")] {
+        assert_eq!(saved_text(&run(out, "printf 1 >/a").1), old);
+        assert_eq!(run(out, "printf 2 >/a"), (true, String::new()), "{out}");
+        assert_eq!(fs::read_to_string(farm.cluster.path(&format!("{out}/a"))).unwrap(), "2");
+    }
+    farm.prepare("");
+    for script in ["printf 1 >/ini", "printf 2 >/ini"] {
+        assert_eq!(run("src", script), (true, String::new()));
+    }
+}
+
+#[test]
+fn a_wasi_programs_times_variables_and_scratch_files_count_as_a_native_programs_do() {
+    let farm = Farm::start("--nodes 1");
+    farm.prepare(FILES);
+    let dir = format!("--dir={}::/src", farm.cluster.path("src"));
+    let run = |flags: &[&str], out: &str, steps: &[&str]| {
+        let mut wasi = farm.cluster.command(&["exec", &dir, "-o", &farm.cluster.path(out)]);
+        let ran = wasi.args(flags).arg(kiln_test_modules::FILES_TOOL).args(steps).output().unwrap();
+        assert!(ran.status.success());
+        String::from_utf8([ran.stdout, ran.stderr].concat()).unwrap()
+    };
+    assert_eq!(run(&[], "", &["date /src/a 1000", "date /src/d 2000"]), "");
+    let time = |it| fs::metadata(farm.cluster.path(it)).unwrap().mtime();
+    assert_eq!(["src/a", "src/d"].map(time), [1000, 2000]);
+
+    let variables = run(&["--env=A=1", "--env=B=2", "--env=A=3"], "", &["env"]);
+    assert_eq!(variables.trim(), r#"[("A", "3"), ("B", "2")]"#);
+
+    run(&[], "src", &["write /level first"]);
+    assert_eq!(
+        saved_text(&run(&[], "src", &["mv /src/level /tmp/old", "write /level new"])),
+        "first"
+    );
+}

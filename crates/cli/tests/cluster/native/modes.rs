@@ -60,15 +60,25 @@ fn a_file_that_is_made_private_while_a_program_sets_its_mode_stays_private() {
     check_stays_private("chmod 755 a; cat");
 }
 
+#[test]
+fn a_file_that_loses_its_executable_bit_while_a_program_edits_it_does_not_get_it_back() {
+    assert_eq!(after_chmod_meanwhile(0o755, 0o644, "echo more >>a; cat"), (true, 0o644));
+}
+
 fn check_stays_private(script: &str) {
+    assert_eq!(after_chmod_meanwhile(0o644, 0o600, script), (false, 0o600));
+}
+
+/// Changes the mode of `a` while the script runs. Gives whether the command succeeded, and the last mode.
+fn after_chmod_meanwhile(first: u32, second: u32, script: &str) -> (bool, u32) {
     use std::{fs, os::unix::fs::PermissionsExt, process::Stdio};
     let farm = Farm::start("--nodes 1");
     let file = farm.cluster.write("src/a", "text");
+    fs::set_permissions(&file, fs::Permissions::from_mode(first)).unwrap();
     let mut shell = farm.shell(&["-o", &farm.cluster.path("")], script);
     let mut child = shell.stdin(Stdio::piped()).spawn().unwrap();
     let has_run = || farm.cluster.kiln(&["jobs"]).ok().to_string().contains("\"succeeded\"");
     crate::harness::wait_until("it waits for its input", has_run);
-    fs::set_permissions(&file, fs::Permissions::from_mode(0o600)).unwrap();
-    assert!(!child.wait().unwrap().success());
-    assert_eq!(fs::metadata(file).unwrap().permissions().mode() & 0o777, 0o600);
+    fs::set_permissions(&file, fs::Permissions::from_mode(second)).unwrap();
+    (child.wait().unwrap().success(), fs::metadata(file).unwrap().permissions().mode() & 0o777)
 }

@@ -63,7 +63,11 @@ fn a_fifo_that_cannot_be_fetched_is_named() {
     farm.printed(&flags, "mkfifo /tmp/pipe");
     let mut running = farm.sh(&flags, "mkfifo pipe; echo >file");
     assert!(!running.finish().0 && running.stderr().contains("/src/pipe"));
-    assert!(fs::exists(farm.cluster.path("out/src/file")).unwrap());
+    assert!(!fs::exists(farm.cluster.path("out/src/file")).unwrap());
+    let said = running.stderr();
+    let files = said.split("`kiln get ").nth(1).and_then(|it| it.split(' ').next()).unwrap();
+    farm.cluster.kiln(&["get", files, "-o", &farm.cluster.path("rest")]).ok();
+    assert!(fs::exists(farm.cluster.path("rest/src/file")).unwrap());
 }
 
 #[test]
