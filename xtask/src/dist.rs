@@ -66,12 +66,11 @@ fn wheel(prefix: &Path, folder: &Path) -> Result {
     copy(&prefix.join("bin/kiln"), &inside("data/scripts"))?;
     copy(&prefix.join("share/kiln"), &inside("data/data/share"))?;
 
-    // The program needs no newer C library than the one that it was built with.
-    let libc = Command::new("getconf")
-        .arg("GNU_LIBC_VERSION")
-        .output()
-        .map_err(about("getconf".as_ref()))?;
-    let libc = String::from_utf8_lossy(&libc.stdout).trim().replace("glibc ", "").replace('.', "_");
+    let versions =
+        Command::new("readelf").arg("--version-info").arg(prefix.join("bin/kiln")).output();
+    let versions = versions.map_err(about("readelf".as_ref()))?.stdout;
+    let libc =
+        newest_glibc(&String::from_utf8_lossy(&versions)).ok_or("`kiln` does not use glibc")?;
     let guide = root().join("docs/python-guide.md");
     let guide = fs::read_to_string(&guide).map_err(about(&guide))?;
     let metadata = format!(
@@ -79,13 +78,19 @@ fn wheel(prefix: &Path, folder: &Path) -> Result {
          Summary: Runs Python pipelines across a build farm\nRequires-Python: >=3.11\n\
          Classifier: Typing :: Typed\nDescription-Content-Type: text/markdown\n\n{guide}"
     );
-    let tag = format!("py3-none-manylinux_{libc}_{}", consts::ARCH);
+    let tag = format!("py3-none-manylinux_2_{libc}_{}", consts::ARCH);
     let wheel =
         format!("Wheel-Version: 1.0\nGenerator: xtask\nRoot-Is-Purelib: false\nTag: {tag}\n");
     for (name, text) in [("dist-info/METADATA", metadata), ("dist-info/WHEEL", wheel)] {
         create(&inside(name))?.write_all(text.as_bytes()).map_err(about(&inside(name)))?;
     }
     run(tools::wheel()?.args(["pack", "--dest-dir", "target/dist"]).arg(folder))
+}
+
+/// The minor version of the newest glibc that a program needs, which may be older than the builder's.
+fn newest_glibc(version_info: &str) -> Option<u32> {
+    let minors = version_info.split("GLIBC_2.").skip(1);
+    minors.filter_map(|it| it.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok()).max()
 }
 
 fn create(path: &Path) -> std::result::Result<fs::File, String> {
@@ -96,4 +101,10 @@ fn create(path: &Path) -> std::result::Result<fs::File, String> {
 
 fn about(path: &Path) -> impl Fn(io::Error) -> String {
     move |error| format!("{}: {error}", path.display())
+}
+
+#[test]
+fn a_wheel_asks_for_the_newest_glibc_that_its_program_needs() {
+    let listed = "Name: GLIBC_2.9  Name: GLIBC_2.34  Name: GCC_4.2.0  3 (GLIBC_2.2.5)";
+    assert_eq!(newest_glibc(listed), Some(34));
 }
