@@ -118,6 +118,9 @@ fn fits(shape: &str, value: &Value) -> bool {
         ("i16", _) => is_signed(i16::MAX.into()),
         ("i32" | "isize", _) => is_signed(i32::MAX.into()),
         ("i64", _) => is_signed(i64::MAX),
+        // These two are Python's.
+        ("int", "") => value.is_i64() || value.is_u64() || value.is_boolean(),
+        ("float", "") => value.is_number() || value.is_boolean(),
         ("Option", inner) => value.is_null() || fits(inner, value),
         ("Vec", inner) => {
             value.as_array().is_some_and(|all| all.iter().all(|one| fits(inner, one)))

@@ -46,12 +46,15 @@ class Client:
 
     def __init__(self, words: list[str]) -> None:
         self._words = words
-        self._job_flags: list[str] = []
+        self._options: dict[str, object] = {}
 
     def options(self, **options: object) -> Client:
-        """A client whose jobs have these options of `kiln submit`, as in `options(name="nightly", no_cache=True)`."""
+        """A client whose jobs have these options of `kiln submit`, as in `options(name="nightly", no_cache=True)`.
+
+        Each replaces this client's option of the same name, and `False` or `None` removes it.
+        """
         client = copy.copy(self)
-        client._job_flags = self._job_flags + flags(options)
+        client._options = self._options | {name.replace("-", "_"): copy.copy(it) for name, it in options.items()}
         return client
 
     def submit(self, function: Function[T], /, *args: Any, **keywords: Any) -> Job[T]:
@@ -80,12 +83,12 @@ class Client:
             "value": value.hex(),
             "objects": [it.path if isinstance(it, Unsent) else spool.describe(it) for it in objects],
         }
-        reply = _program.ask(self._words, ["submit", *self._job_flags], request, spool)
+        reply = _program.ask(self._words, ["submit", *flags(self._options)], request, spool)
         return Job(self, reply["job"], function)
 
     def job(self, id: str, function: Function[T] | None = None) -> Job[T]:
-        """A job that was submitted earlier. Given its function, its result has that function's type."""
-        return Job(self, id, function)
+        """The job that has this id, or that has this name now. Given its function, its result has that type."""
+        return Job(self, self._run(["python-client", "find", id])["job"], function)
 
     def _run(self, words: list[str], timeout_s: float | None = None) -> Any:
         return _program.run([*self._words, "--json", *words], timeout_s=timeout_s)

@@ -55,17 +55,17 @@ def run(entrypoint: str, args: _host.Received) -> tuple[_host.Sent, None] | tupl
 
 @task
 async def declare(module: str, name: str | None) -> dict[str, Any]:
-    """Says how to call the task `name` of a script, or all of them. The client has no Python to ask."""
+    """Says how to call the task `name` of a script, or all of them, and names the others.
+
+    The client has no Python to ask.
+    """
     with _project.unwatched():
         _project.check_names()
     members = vars(importlib.import_module(module))
     # This says why, if the task is lost.
     _project.defined(f"{module}.{name}")
     tasks = {key: it for key, it in members.items() if isinstance(it, Function)}
-    if name is not None and name not in tasks:
-        known = f"its tasks are {', '.join(tasks)}" if tasks else "put `@kiln.task` on an `async def`"
-        raise LookupError(f"{module}.py has no task called `{name}`; {known}")
-    return {key: describe(it) for key, it in tasks.items() if name in (key, None)}
+    return {key: describe(it) if name in (key, None) else None for key, it in tasks.items()}
 
 
 def describe(function: Function[Any]) -> dict[str, Any]:

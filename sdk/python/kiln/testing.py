@@ -18,9 +18,10 @@ import os
 import subprocess
 import sys
 import tempfile
+from collections import deque
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 from . import _host, _outside, _program, _project, _wire
 from ._client import arguments_from_outside, project_of
@@ -54,8 +55,8 @@ def run(function: Function[T], /, *args: Any, published: dict[str, Blob | Tree] 
 
         return await Call(function.name, (json.dumps(function.declaration), sent), function.decode)
 
-    context = contextvars.copy_context()
-    context.run(_outside.attempt.set, Attempt(job, "the test", set(CAPS), set(CAPS)))
+    context, top = contextvars.copy_context(), Attempt(job, "the test", set(CAPS), set(CAPS))
+    context.run(_outside.attempt.set, top)
     former_root, _project.root = _project.root, os.path.dirname(function.function.__code__.co_filename)
     if function.file_version:
         _project.root = str(project_of(function)[0])
@@ -70,7 +71,7 @@ def run(function: Function[T], /, *args: Any, published: dict[str, Blob | Tree] 
         asyncio._set_running_loop(outer_loop)
         _project.root = former_root
     if published is not None:
-        published.update(job.published)
+        published.update(top.outputs())
     return result
 
 
@@ -83,11 +84,10 @@ class Job:
     ends: list[tuple[int, _host.Received | None, _host.Failure | None]] = field(default_factory=list)
     timers: dict[int, int] = field(default_factory=dict)
     running: dict[int, asyncio.Task[_host.Received]] = field(default_factory=dict)
-    published: dict[str, Blob | Tree] = field(default_factory=dict)
 
 
 class Failed(BaseException):
-    """Ends a task, which cannot catch it on a cluster. Its arguments are a code and a message."""
+    """Ends a task, which fails even if it catches this. Its arguments are a code and a message."""
 
 
 @dataclass
@@ -98,15 +98,35 @@ class Attempt:
     name: str
     caps: set[str]
     grantable: set[str]
-    children: list[int] = field(default_factory=list)
+    # These three are of its latest try.
+    children: dict[int, Attempt] = field(default_factory=dict)
     published: dict[str, Blob | Tree] = field(default_factory=dict)
+    denial: Failed | None = None
+    ending: Literal["succeeded", "failed"] | None = None
 
     def need(self, cap: str, call: str) -> None:
-        if cap not in self.caps:
-            raise Failed(
+        if cap not in self.caps and not self.denial:
+            self.denial = Failed(
                 "denied",
                 f"`{self.name}` called `{call}`, which needs the `{cap}` capability; add it to the task's `caps`",
             )
+        if self.denial:
+            raise self.denial
+
+    def outputs(self) -> dict[str, Blob | Tree]:
+        """The names published below it, by the rule of `names_staged_under` in crates/ledger/src/job.rs."""
+        names: dict[str, Blob | Tree] = {}
+        unvisited, failed = [self], deque[Attempt]()
+        while unvisited or failed:
+            if unvisited and unvisited[-1].ending == "failed":
+                failed.append(unvisited.pop())
+                continue
+            attempt = unvisited.pop() if unvisited else failed.popleft()
+            if attempt.ending == "succeeded":
+                for name, it in attempt.published.items():
+                    names.setdefault(name, it)
+            unvisited += [it for it in attempt.children.values() if it.ending]
+        return dict(sorted(names.items()))
 
     def spawn(self, entrypoint: str, args: _host.Sent, module: _host.Id | None = None, *options: Any) -> int:
         self.need("spawn", "spawn")
@@ -136,34 +156,38 @@ class Attempt:
         steps = child.run(received(args), module is not None, declared.get("retries", 0))
         self.job.running[id] = asyncio.create_task(steps)
         self.job.running[id].add_done_callback(lambda task: self.on_end(id, task))
-        self.children.append(id)
+        self.children[id] = child
         return id
 
     async def run(self, args: _host.Received, is_native: bool, retries: int) -> _host.Received:
         _outside.attempt.set(self)
         while True:
+            self.children, self.published, self.denial = {}, {}, None
             try:
                 if is_native:
                     return received(contextvars.Context().run(run_command, self.name, args))
                 function = _project.defined(self.name)
                 assert isinstance(function, Function)
                 result = await function.run(args)
+                if self.denial:
+                    raise self.denial
                 if (size := size_of(result)) > MAX_PAYLOAD_BYTES:
                     raise Failed(
                         "misuse",
                         f"the result takes {size} bytes and the limit is {MAX_PAYLOAD_BYTES}; write it to a blob",
                     )
-                self.job.published |= self.published
+                self.ending = "succeeded"
                 return received(result)
-            except (Exception, Failed, SystemExit) as error:
+            except (Exception, BaseExceptionGroup, Failed, SystemExit) as raised:
                 if (retries := retries - 1) < 0:
+                    self.ending, error = "failed", self.denial or raised
                     message, *frames = report(error)
                     raise _host.Refused(
                         *(error.args if isinstance(error, Failed) else ("error", message)), frames
                     ) from None
             finally:
-                while self.children:
-                    self.stop(self.children.pop())
+                for id in self.children:
+                    self.stop(id)
 
     def on_end(self, id: int, task: asyncio.Task[_host.Received]) -> None:
         del self.job.running[id]

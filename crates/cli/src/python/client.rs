@@ -32,6 +32,10 @@ const PAGE_LEN: usize = 4096;
 #[derive(clap::Subcommand)]
 pub enum Request {
     Submit(Box<JobArgs>),
+    /// Gives the id that a name stands for now.
+    Find {
+        task: TaskSelector,
+    },
     Join {
         task: TaskSelector,
     },
@@ -81,6 +85,9 @@ pub async fn run(context: &Context, request: Request) -> Result<()> {
         Request::Join { task } => {
             let client = context.connect().await?;
             ending(&client.join(task.resolve(&client).await?).await?)
+        }
+        Request::Find { task } => {
+            json!({ "job": task.resolve(&context.connect().await?).await?.to_string() })
         }
         Request::Install { prefix } => {
             let path = prefix.join(kiln_python::installed_path());

@@ -23,7 +23,7 @@ use kiln_client::{Client, Error, JobRequest};
 use kiln_files::{LocalFiles, LocalPath};
 use kiln_python::Project;
 use kiln_store::{Piece, Stored};
-use kiln_types::{Handle, Object, Outcome, Param};
+use kiln_types::{Handle, Object, Outcome, Param, Refusal};
 use serde::Deserialize;
 
 use crate::{errors::DetailedError, objects::upload_progress, output::note};
@@ -109,16 +109,23 @@ impl StoredScript {
 
     pub async fn task(&self, client: &Client, name: &str) -> Result<PythonTask> {
         let mut tasks = self.tasks(client, Some(name)).await?;
-        tasks.remove(name).with_context(|| format!("the script did not declare `{name}`"))
+        if let Some(task) = tasks.remove(name).flatten() {
+            return Ok(task);
+        }
+        let known = match tasks.is_empty() {
+            true => vec!["none yet, since no function has `@kiln.task`".into()],
+            false => tasks.into_keys().collect(),
+        };
+        Err(Error::from(Refusal::UnknownEntrypoint { entrypoint: name.into(), known }).into())
     }
 
     /// Imports the script in a job of its own, since this machine may have no Python, and only
-    /// running a script tells what its decorators declare.
+    /// running a script tells what its decorators declare. Given `only`, the others have only their names.
     async fn tasks(
         &self,
         client: &Client,
         only: Option<&str>,
-    ) -> Result<BTreeMap<String, PythonTask>> {
+    ) -> Result<BTreeMap<String, Option<PythonTask>>> {
         let job = JobRequest::new(self.interpreter(), DECLARE, &(&self.project.module, only))?;
         let id = client.submit(&with_code(job, &self.bare_code)).await?;
         let mut join = pin!(client.join(id.root()));
@@ -145,9 +152,9 @@ impl StoredScript {
     /// Stores the tree that `PythonScript` in `sdk/python.rs` reads, for a Rust task to call.
     pub async fn bundle(self, client: &Client) -> Result<Object> {
         let (tasks, code) = tokio::try_join!(self.tasks(client, None), self.code(client))?;
-        let tasks = tasks
-            .into_iter()
-            .map(|(name, it)| (format!("tasks/{name}"), Part::Bytes(it.declaration.into())));
+        let tasks = tasks.into_iter().filter_map(|(name, it)| {
+            Some((format!("tasks/{name}"), Part::Bytes(it?.declaration.into())))
+        });
         let parts = [("interpreter", self.interpreter), ("code", code)];
         let parts = parts.map(|(name, object)| (name.into(), Part::Stored(object)));
         let parts = tasks.chain(parts).map(|(path, part)| (path.into(), part));

@@ -66,7 +66,7 @@ fn a_value_arrives_as_it_was_sent_or_is_refused_with_its_place() {
         json!({"quality": "FINAL", "size": [1, 2], "tags": ["a", "b"], "by_tile": {}, "mode": "a"});
     assert_eq!(settings, filled);
     assert_eq!(result(&cluster, &format!("add {}", u64::MAX)), (1u128 << 64).to_string());
-    assert_says(&run(&cluster, PROBES, "add 1.5").fails("error"), &["a must be int"]);
+    assert_says(&run(&cluster, PROBES, "add 1.5").fails("bad_arguments"), &["`a` must be"]);
 }
 
 #[test]
@@ -235,7 +235,7 @@ fn a_failure_shows_the_users_lines_and_says_what_to_do() {
         &failed,
         &["`probes.divide` failed: ZeroDivisionError", "in divide: return 1 // by"],
     );
-    assert_says(&run(&cluster, PROBES, "nothing").fails("error"), &["its tasks are add, joins"]);
+    assert_says(&run(&cluster, PROBES, "nothing").fails("unknown_entrypoint"), &["one of: add, "]);
     cluster.write("bad/queue.py", "");
     for (source, parts) in [
         ("\nimport numpy", ["numpy has native code", "job.py:2, in <module>: import numpy"]),

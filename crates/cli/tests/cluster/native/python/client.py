@@ -1,6 +1,8 @@
 """Uses the client and `kiln.testing` on the same tasks, which must behave alike."""
 
 import asyncio
+import json
+import subprocess
 import sys
 from pathlib import Path
 
@@ -34,6 +36,27 @@ async def pry(text: kiln.Blob) -> bytes:
     return await text.read()
 
 
+@kiln.task
+async def pry_quietly(text: kiln.Blob) -> int:
+    return len(await asyncio.gather(text.read(), return_exceptions=True))
+
+
+@kiln.task(caps=["spawn", "write", "publish", "clock"])
+async def name(word: str, delay_s: float, below: str = "") -> None:
+    """Publishes `word`, after a child has published `below` under two names. Then it fails, if there was a child."""
+    if below:
+        await name(below, 0)
+    await asyncio.sleep(delay_s)
+    for it in ("shared", word):
+        kiln.publish(it, kiln.Blob.from_bytes(word.encode()))
+    assert not below
+
+
+@kiln.task(caps=["spawn"], grants=["write", "publish", "clock"])
+async def rivals() -> None:
+    await asyncio.gather(name("slow", 0.2), name("later", 0), name("failed", 0, "below"), return_exceptions=True)
+
+
 def raised(kind, call, *args):
     try:
         call(*args)
@@ -56,8 +79,14 @@ def check(run, texts, out):
     error = raised(kiln.TaskError, run, leaves.shout, kiln.File("x/y.txt", kiln.Blob.from_bytes(b"bad")))
     assert "failed on x/y.txt: ValueError" in str(error) and error.backtrace[0].startswith("leaves.py:19"), error
     error = raised(kiln.TaskError, run, pry, texts / "a.txt")
-    assert error.code == "denied" and error.backtrace[0].startswith("client.py:34, in pry"), error
+    assert error.code == "denied" and error.backtrace[0].startswith("client.py:36, in pry"), error
+    assert raised(kiln.TaskError, run, pry_quietly, texts / "a.txt").code == "denied"
     assert "must be" in str(raised(TypeError, run, pry, 7))
+
+
+def is_public(job):
+    listed = json.loads(subprocess.check_output(["kiln", "--json", "jobs"]))["jobs"]
+    return next(it["public"] for it in listed if it["job"] == job.id)
 
 
 def main(texts, out):
@@ -73,12 +102,24 @@ def main(texts, out):
     assert client.job(job.id).result()[:2] == [2, []]
     assert "measuring" in "".join(job.logs())
 
+    published = {}
+    kiln.testing.run(rivals, published=published)
+    assert published == client.submit(rivals).published()
+    assert sorted(published) == ["below", "later", "shared", "slow"] and published["shared"].read_bytes() == b"later"
+
+    keyed = client.options(key="once", public=True, name="first")
+    private = keyed.options(key=None, public=False, name="second").submit(measure, texts, set())
+    assert private.id != job.id == client.job(job.id).id
+    assert not is_public(private) and is_public(keyed.options(key="twice").submit(measure, texts, set()))
+    found = client.job("second")
+    assert client.options(name="second").submit(rivals).id != found.id == private.id
+
     job = client.submit(nap)
     assert "asleep" in next(job.logs(follow=True))
     raised(TimeoutError, job.wait, 0.1)
     job.cancel()
     assert job.wait() == raised(kiln.TaskError, job.result).code == "cancelled"
-    raised(kiln.ClientError, client.job("no such job").wait)
+    raised(kiln.ClientError, client.job, "no such job")
 
     (out / "colorsys.py").write_text("")
     (out / "hider.py").write_text("import colorsys, kiln\n@kiln.task\nasync def luma(): pass")
