@@ -88,7 +88,7 @@ It assumes that a package changes only what it is given, and `vars(module)` simp
 ## Images
 
 Mounting a virtual environment does not work: it points at a Python elsewhere, and `kiln image capture` takes gigabytes and misses pyenv.
-`crates/python/image.py` runs in the user's Python, and copies its standard library, the packages, and what `ldd` says they need, to fixed paths.
+`crates/python/image` runs in the user's Python, and copies its standard library, the packages, and what `ldd` says they need, to fixed paths.
 With numpy and Pillow that is 183 MB, and takes 10 s of processor time once.
 
 Sharing needs two users' images to agree in every file that a task loads. Two builds in different folders were identical. That took three things: bytecode with unchecked hashes,

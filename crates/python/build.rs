@@ -2,5 +2,6 @@
 
 fn main() {
     println!("cargo::rerun-if-changed=guest");
+    println!("cargo::rerun-if-changed=image");
     println!("cargo::rerun-if-changed=../../sdk/python/kiln");
 }

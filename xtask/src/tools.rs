@@ -17,7 +17,7 @@ const DENY: &str = "0.22.3";
 const RUFF: &str = "0.17.5";
 const MYPY: &str = "2.5.0";
 const WHEEL: &str = "0.45.1";
-const GENERATORS: [&str; 3] = ["cmake==4.5.2", "meson==1.13.1", "ninja==1.13.2"];
+const GENERATORS: [&str; 4] = ["cmake==4.5.2", "meson==1.13.1", "ninja==1.13.2", "uv==0.14.1"];
 
 /// Fails unless this is the pinned compiler, since another has other lints.
 pub fn require_pinned_rust() -> Result {
@@ -102,7 +102,7 @@ pub fn promtool() -> std::result::Result<Command, String> {
     Ok(command)
 }
 
-/// Installs the programs that the tests of `kiln ninja` use, and compare it with.
+/// Installs the programs that the tests of `kiln ninja` use, and compare it with, and uv for those of images.
 pub fn set_up_generators() -> Result {
     let folder = folder().join("generators");
     if GENERATORS.iter().all(|it| folder.join(it.replace("==", "-") + ".dist-info").exists()) {

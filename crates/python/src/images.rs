@@ -1,19 +1,23 @@
 //! The images in which native tasks run: what `pyproject.toml` says of them, and making their folders.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet},
     fs,
-    io::{Seek, Write},
+    io::{self, Seek, Write},
+    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
+use include_dir::{Dir, include_dir};
+use kiln_files::Ignores;
 use serde::Deserialize;
 
 use crate::interpreter::{cache_name, sdk_files};
 
-const SCRIPT: &str = include_str!("../image.py");
+/// The Python program that makes an image.
+static RECIPE: Dir = include_dir!("$CARGO_MANIFEST_DIR/image");
 const SITE: &str = include_str!("../sitecustomize.py");
 const SETTINGS_FILE: &str = "pyproject.toml";
 
@@ -120,25 +124,33 @@ impl Image {
 
     /// Its root file system, which is made only if something has changed since the last time.
     pub fn make(&self) -> Result<PathBuf> {
+        let mut exclusions = tempfile::tempfile()?;
         let python = match (&self.venv, &self.python) {
             (Some(venv), _) => {
                 let venv = self.folder.join(venv);
                 let is_venv = venv.join("pyvenv.cfg").is_file();
                 ensure!(is_venv, "{} is not a virtual environment", venv.display());
+                for path in excluded_in(&venv.canonicalize()?)? {
+                    exclusions.write_all(&[path.as_os_str().as_bytes(), b"\0"].concat())?;
+                }
+                exclusions.rewind()?;
                 venv.join("bin/python")
             }
             (_, Some(path)) if path.components().count() > 1 => self.folder.join(path),
             (_, name) => name.clone().unwrap_or("python3".into()),
         };
-        let mut sdk = tempfile::tempfile()?;
-        for (name, contents) in sdk_files() {
-            sdk.write_all(&[name.as_bytes(), b"\0", contents, b"\0"].concat())?;
+        let (recipe, sdk) = (tempfile::tempdir()?, sdk_name());
+        for file in RECIPE.files() {
+            fs::write(recipe.path().join(file.path()), file.contents())?;
         }
-        sdk.rewind()?;
+        fs::create_dir(recipe.path().join(&sdk))?;
+        for (name, contents) in sdk_files() {
+            fs::write(recipe.path().join(&sdk).join(name), contents)?;
+        }
         let mut command = Command::new(&python);
-        command.current_dir(&self.folder).stdin(sdk).stderr(Stdio::inherit());
-        command.args(["-I", "-c", "import sys; exec(RECIPE := sys.argv.pop(1))", SCRIPT]);
-        command.arg(kiln_toolchain::steps::cache_folder("python-images")?).arg(sdk_name());
+        command.current_dir(&self.folder).stdin(exclusions).stderr(Stdio::inherit());
+        let cache = kiln_toolchain::steps::cache_folder("python-images")?;
+        command.arg("-IB").arg(recipe.path()).arg(cache).arg(sdk);
         if let Some(lock) = self.lock.as_ref().map(|it| self.folder.join(it)) {
             ensure!(lock.is_file(), "there is no file {}", lock.display());
             command.arg("--lock").arg(lock);
@@ -152,6 +164,37 @@ impl Image {
             (false, why) => bail!("{why}"),
         }
     }
+}
+
+/// What `.kilnignore` files exclude in a virtual environment, and in the folders that are linked into it.
+/// Each path is its real folder's and then its name. A line for the whole environment does not count, since the
+/// user has named that as an image.
+fn excluded_in(venv: &Path) -> io::Result<Vec<PathBuf>> {
+    let (mut ignores, mut excluded) = (Ignores::default(), Vec::new());
+    let (mut unlisted, mut seen) = (vec![venv.to_owned()], HashSet::new());
+    while let Some(folder) = unlisted.pop() {
+        // What cannot be listed cannot be copied.
+        let (Ok(folder), Ok(entries)) = (folder.canonicalize(), folder.read_dir()) else {
+            continue;
+        };
+        if !seen.insert(folder.clone()) {
+            continue;
+        }
+        for entry in entries {
+            let entry = entry?;
+            let (path, kind) = (folder.join(entry.file_name()), entry.file_type()?);
+            let own =
+                ignores.exclusion_at(&path, kind.is_dir() || kind.is_symlink() && path.is_dir())?;
+            let target = kind.is_symlink().then(|| path.canonicalize().ok()).flatten();
+            let targets = target.map(|it| ignores.exclusion(&it)).transpose()?.flatten();
+            if own.iter().chain(&targets).any(|it| !venv.starts_with(&it.path)) {
+                excluded.push(path);
+            } else if kind.is_dir() || kind.is_symlink() {
+                unlisted.push(path);
+            }
+        }
+    }
+    Ok(excluded)
 }
 
 #[test]

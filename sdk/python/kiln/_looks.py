@@ -47,7 +47,8 @@ def wrong_looks(inputs: list[list[Mounted]], notes: list[bytes], observed: bytes
         if problem := problem or (owner is not None and missed_neighbour(inputs[owner], owner, path, kind)):
             problems.setdefault(owner, problem)
     for name in re.findall(rb"\0mvenv/bin/([^/\0]+)(?=\0)", observed):
-        if b"\0fbin/%s\0" % name not in observed and (problem := _home.problem_with("program", os.fsdecode(name))):
+        is_found = re.search(rb"\0[fs]bin/%s\0" % re.escape(name), observed)
+        if not is_found and (problem := _home.problem_with("program", os.fsdecode(name))):
             problems.setdefault(None, problem)
     return problems
 

@@ -1,5 +1,7 @@
 //! Native Python tasks, the client and the examples. These use this machine's `python3`.
 
+mod images;
+
 use std::{
     fs,
     path::{Path, PathBuf},
