@@ -297,6 +297,7 @@ async fn a_node_on_an_old_disk_hears_of_a_revoked_node_from_a_peer_though_no_sha
         cluster.kill(name);
     }
     fs::remove_dir_all(cluster.node("n3").dir.unwrap()).unwrap();
+    forget_revocations(&cluster, "n3");
     let _emptied = start(&cluster, "n3");
     raw::until_verdict(&credential_of(&cluster, "n0"), address(&cluster, "n3"), Ok(())).await;
     raw::until_verdict(&revoked, address(&cluster, "n3"), verdict()).await;
@@ -327,6 +328,7 @@ async fn a_node_with_an_empty_folder_is_not_bootstrapped_by_a_revoked_operator()
     cluster.kiln(&words("cluster revoke eve")).ok();
     cluster.kiln(&["cluster", "down"]).ok();
     fs::remove_dir_all(cluster.node("n0").dir.unwrap()).unwrap();
+    forget_revocations(&cluster, "n0");
     let _emptied = start(&cluster, "n0");
     raw::until_verdict(&eve.credential, to, Ok(())).await;
     let network = Tls::network(&eve.credential, Runtimes::current());

@@ -56,6 +56,7 @@ async fn nodes_that_were_cut_off_or_down_and_emptied_hear_when_they_return() {
     let bob = add_user(&cluster, "bob").credential;
     cluster.kill("n2");
     fs::remove_dir_all(cluster.node("n2").dir.unwrap()).unwrap();
+    crate::team::backup::forget_lists(&cluster, "n2");
     cluster.kiln(&words("cluster revoke bob")).ok();
     cluster.up();
     for who in [&ada, &bob] {

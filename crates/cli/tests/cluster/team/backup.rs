@@ -53,11 +53,15 @@ pub(super) fn empty(cluster: &Cluster) {
     fs::remove_dir_all(cluster.dir.join("nodes")).unwrap();
 }
 
-/// Deletes the list of the revoked that a node keeps beside its credential.
-pub fn forget_lists(cluster: &Cluster, node: &str) {
+/// The list of the revoked that a node keeps beside its credential.
+pub(super) fn list_of(cluster: &Cluster, node: &str) -> PathBuf {
     let credential = cluster.node(node).config.with_file_name("credential.pem");
     let cluster_id = kiln_net::Credential::load(&credential).unwrap().cluster_id();
-    _ = fs::remove_file(kiln_node::revocations_beside(&credential, cluster_id));
+    kiln_node::revocations_beside(&credential, cluster_id)
+}
+
+pub fn forget_lists(cluster: &Cluster, node: &str) {
+    _ = fs::remove_file(list_of(cluster, node));
 }
 
 /// Gives Ada some of everything, and returns the handle of her tree.

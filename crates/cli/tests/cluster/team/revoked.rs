@@ -4,10 +4,10 @@ use std::fs;
 
 use super::{
     QUICK, User,
-    backup::{empty, forget_lists},
+    backup::{empty, forget_lists, list_of},
     restores::lose_all_but_n0,
 };
-use crate::harness::{Cluster, Running, places, text};
+use crate::harness::{Cluster, Running, places, text, wait_until};
 
 fn run(user: &User, lines: &[&str]) {
     lines.iter().for_each(|it| _ = user.kiln(&format!("cluster {it}")).ok());
@@ -72,6 +72,8 @@ fn credentials_that_an_operator_keeps_do_not_include_those_that_a_node_knows_to_
         &operator,
         &["add-user eve -o eve", "revoke eve --cluster boss", "revoke operator --cluster boss"],
     );
+    let saved = || fs::read_to_string(list_of(&cluster, "n0")).unwrap_or_default();
+    wait_until("the node has saved that", || saved().contains("operator"));
     empty(&cluster);
     operator.kiln("cluster restore backup --keep-credentials").fails("revoked");
     run(&operator, &["down", "restore backup --keep-credentials --credential boss/credential.pem"]);
