@@ -1,5 +1,7 @@
 # What `kiln ninja` takes for a source
 
+[One rule](ninja-uploads.md) has replaced this design.
+
 ## The problem
 
 [No file that a step made is uploaded](ninja-undeclared-reads.md), but every file counted as a source unless something showed that it was made: a declaration, or a time at which a script was known to be running.

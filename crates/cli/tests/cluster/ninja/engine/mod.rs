@@ -1,6 +1,7 @@
 //! Which steps `kiln ninja` runs, where, and how it runs those on this machine.
 
 mod local;
+mod open;
 mod placing;
 mod stale;
 
