@@ -32,6 +32,7 @@ and mending that means scanning again, which is quadratic with a dyndep file for
 a command that compiles and links lists its own object in its depfile, so it stayed stale for ever, as it does under 1.13. Copying 1.11 would miss every save during a compile.
 So in a log of 1.11, a step's date moves up to those of its depfile's files that are in the build folder, unless its sources are there too.
 That was first done only for local steps, and the case failed again once the farm accepted the object as a side file.
+A step that formats its own input still ran for ever, so a local step with no depfile in such a log is now [dated as 1.11 dates it](bugs/ninja-111-step-that-touches-its-input-runs-for-ever.md).
 A remote step is dated just before it is sent, so a source that is saved while it is queued or running is newer than its entry.
 Ninja dates a `restat` step by its output, and so misses such a save. On the farm that window would be far longer, so a remote `restat` step keeps its start.
 

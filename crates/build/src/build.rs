@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use futures::FutureExt;
-use kiln_ninja::canonical;
+use kiln_ninja::{PathId, canonical};
 use rustix::process::Signal;
 use tokio::sync::watch;
 
@@ -85,11 +85,29 @@ impl<'a> Build<'a> {
 
     /// The files that would be sent if every step of the targets were stale. It runs nothing.
     pub fn files_to_send(&mut self) -> Result<Vec<String>> {
-        let targets = self.project.targets(&self.options.targets)?;
+        let targets = self.targets()?;
         let plan = Plan::new(&mut self.project, &mut self.logs, &targets, true)?;
         let never = std::future::pending().boxed_local();
         let mut placer = Placer::new(self.options, &self.project, self.tell, never)?;
         Ok(placer.would_send(&self.project, &plan))
+    }
+
+    /// Like Ninja, it also knows the headers that depfiles have named. `a.h^` is the first output that has read
+    /// `a.h`, and `a.h` itself needs no work.
+    fn targets(&self) -> Result<Vec<PathId>> {
+        let (manifest, deps) = (&self.project.manifest, &self.logs.deps);
+        let resolve = |name: &String| {
+            manifest.target(name).map(Some).or_else(|error| {
+                let header = canonical(name.strip_suffix('^').unwrap_or(name));
+                let readers = deps.readers(&header);
+                let reader = readers.iter().find_map(|it| manifest.find(it)).ok_or(error)?;
+                Ok(name.ends_with('^').then_some(reader))
+            })
+        };
+        match &self.options.targets[..] {
+            [] => Ok(manifest.defaults()?),
+            names => names.iter().filter_map(|it| resolve(it).transpose()).collect(),
+        }
     }
 
     async fn regenerate(&mut self) -> Result<BuildFile> {
@@ -111,7 +129,7 @@ impl<'a> Build<'a> {
         for warning in self.project.manifest.warnings() {
             (self.tell)(Event::Warning(warning.clone()));
         }
-        let targets = self.project.targets(&self.options.targets)?;
+        let targets = self.targets()?;
         let is_probe = PROBE_FOLDERS.iter().any(|it| self.project.folder.contains(it));
         let is_local = self.options.strategy == Strategy::Local && !is_sought(&self.options.job);
         let placer = if is_probe || is_local {

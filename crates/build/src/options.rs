@@ -19,6 +19,8 @@ pub struct Options {
     pub is_dry_run: bool,
     /// How many steps may run on this machine at once.
     pub local_jobs: usize,
+    /// The flags of the `make` that has started the build, if its jobserver is to limit those steps too.
+    pub makeflags: String,
     /// The user's own limit on open files, if this process has raised that. Steps here get it back.
     pub open_file_limit: Option<u64>,
     /// Whether console steps write only to standard error.

@@ -16,6 +16,8 @@ pub fn run(options: &Options, tool: &str, args: &[String]) -> Result<Option<Stri
     let (flags, names): (Vec<_>, Vec<_>) = args.iter().cloned().partition(|it| it.starts_with('-'));
     let project = || Project::read(&Project::place_of(&options.folder)?, &options.file);
     let printed = match (tool, &*flags.concat()) {
+        // Ninja's tools differ on what `a.c^` means, and its `clean` refuses that.
+        ("clean" | "commands", _) if names.iter().any(|it| it.ends_with('^')) => return Ok(None),
         ("clean", flags @ ("" | "-g")) => {
             clean(&with_dyndeps(project()?), options, &names, flags == "-g")
         }

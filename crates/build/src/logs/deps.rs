@@ -77,6 +77,21 @@ impl DepsLog {
         Some(ids.collect())
     }
 
+    /// The outputs that have this input, in the order in which they were first logged.
+    pub fn readers(&self, input: &str) -> Vec<String> {
+        let Table { paths, deps } = &self.table;
+        let Some(input) = paths.get_index_of(input.as_bytes()) else { return Vec::new() };
+        let reads = |id: usize| {
+            deps.get(&(id as u32)).is_some_and(|it| it.inputs.contains(&(input as u32)))
+        };
+        paths
+            .iter()
+            .enumerate()
+            .filter(|it| reads(it.0))
+            .map(|it| path_from_bytes(it.1).into())
+            .collect()
+    }
+
     pub fn paths(&self) -> Vec<String> {
         self.table.paths.iter().map(|it| path_from_bytes(it).into()).collect()
     }

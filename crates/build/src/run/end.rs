@@ -15,7 +15,7 @@ use crate::{
     error::{At, Error, Result},
     farm::{Accepted, Answer, News},
     plan::{Origin, Start, State},
-    project::{Project, Step},
+    project::{Project, Step, timed_inputs},
 };
 
 /// A command that one of these has killed stops the build as Ctrl-C would, whatever `-k` says.
@@ -255,6 +255,12 @@ impl Run<'_, '_, '_> {
         let may_rewrite_inputs = (step.command.generator || step.command.restat) && !end.is_remote;
         let time_ns = if may_rewrite_inputs && untouched.is_empty() {
             newest_ns
+        } else if logs.commands.is_dated_by_outputs() && !end.is_remote && deps.is_empty() {
+            // Ninja 1.11 dates a step by its outputs, or by its newest input if it has left one alone. A
+            // compile keeps its start even so: it rewrites no source, and users often save during one.
+            let inputs = timed_inputs(step.edge).filter(|_| !untouched.is_empty());
+            let times = inputs.filter_map(|it| project.modified_ns(project.manifest.path(it)));
+            times.fold(newest_ns, i64::max)
         } else if logs.commands.is_dated_by_outputs() {
             // A side file from the farm is dated before its step's inputs were checked, so it hides no save.
             let own_ns = own_deps_ns(project, step, deps).filter(|&it| it <= newest_ns);

@@ -3,6 +3,7 @@
 pub(crate) mod committed;
 mod end;
 mod helping;
+mod jobserver;
 mod lists;
 mod local;
 pub(crate) mod patterns;
@@ -16,6 +17,7 @@ use std::{
 };
 
 use helping::Helping;
+use jobserver::Jobserver;
 use kiln_driver::Verdict;
 use kiln_ninja::{EdgeId, PathId};
 use local::{Exit, Process};
@@ -48,6 +50,7 @@ pub struct Run<'a, 'b, 'c> {
     /// While this step runs, and until then, nothing is sent. See [`Queue::divide`].
     canary: Option<(EdgeId, Instant)>,
     helping: Helping,
+    jobserver: Option<Jobserver>,
     began: Instant,
     clock: Clock,
     /// The exit code of each step that has failed.
@@ -61,7 +64,7 @@ enum Wake {
     Interrupted,
     Exited(EdgeId, io::Result<Exit>),
     Farm(News),
-    /// It is time to send more steps.
+    /// It is time to send or start more steps.
     Turn,
 }
 
@@ -74,7 +77,12 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
         let options = build.options;
         let plan = Plan::new(&mut build.project, &mut build.logs, targets, options.is_dry_run)?;
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let jobserver = Jobserver::open(&options.makeflags).unwrap_or_else(|error| {
+            (build.tell)(Event::Warning(format!("make's jobserver cannot be used: {error}")));
+            None
+        });
         Ok(Self {
+            jobserver,
             queue: Queue::new(&build.project.manifest, core_count.min(options.local_jobs)),
             clock: Clock::new(&build.project),
             build,
@@ -95,6 +103,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
             if let Err(error) = self.start_steps() {
                 self.error.get_or_insert(error);
             }
+            self.jobserver.iter_mut().for_each(|it| it.keep(self.processes.len()));
             // As under Ninja, a build that stops lets the commands on this machine end. The farm may
             // have thousands, which are cancelled instead.
             if self.processes.is_empty() && (self.must_stop() || !self.queue.has_any_on_farm()) {
@@ -145,6 +154,8 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
         };
         let farm = self.placer.as_mut();
         let news = async { Some(farm?.farm.next(&self.build.project).await) };
+        let jobserver = self.jobserver.as_mut();
+        let slot = async { jobserver?.freed().await };
         // The choice among those that are ready is random, so quick steps here cannot starve the farm.
         tokio::select! {
             // Each process hears of it by itself. This only ends a wait for the farm.
@@ -154,6 +165,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
                 Wake::Exited(id, exit)
             }
             Some(news) = news => Wake::Farm(news),
+            Some(()) = slot => Wake::Turn,
             () = turn, if may_send => Wake::Turn,
         }
     }
@@ -164,7 +176,10 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
             if let Some(id) = self.queue.divide() {
                 self.canary = Some((id, Instant::now() + CANARY_TIME));
             }
-            if self.processes.len() >= self.build.options.local_jobs {
+            let running_count = self.processes.len();
+            if running_count >= self.build.options.local_jobs
+                || self.jobserver.as_mut().is_some_and(|it| !it.take(running_count))
+            {
                 break;
             }
             match self.queue.take_for_here() {

@@ -277,6 +277,8 @@ impl NinjaArgs {
         let dirs = self.dirs.iter().cloned().chain(more_dirs).map(|it| text(absolute(it)?));
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let private = [context.cluster.clone(), context.credential.clone(), state_dir()];
+        let makeflags =
+            std::env::var("MAKEFLAGS").ok().filter(|_| self.jobs.is_none() && !self.dry_run);
         // A dry run makes no job.
         let job = if self.dry_run { Default::default() } else { self.job.to_options() };
         Ok(Options {
@@ -302,6 +304,7 @@ impl NinjaArgs {
                 None if core_count <= 2 => core_count + 1,
                 None => core_count + 2,
             },
+            makeflags: makeflags.unwrap_or_default(),
             open_file_limit: None,
             spares_stdout: context.json,
             strategy: match self.strategy {

@@ -98,3 +98,20 @@ fn a_step_that_is_terminated_stops_the_build_and_keeps_its_files() {
     assert_eq!(folder.output("-k 0").status.code(), Some(130));
     assert!(folder.has("a"));
 }
+
+#[test]
+fn steps_take_the_slots_of_makes_jobserver_and_give_them_back() {
+    // The first two wait for each other, and the third would find both still running.
+    let pair = |own, other| {
+        format!(
+            "build {own}: do\n  line = touch {own}; until [ -e {other} ]; do sleep 0.01; done; sleep 0.3; touch ended\n"
+        )
+    };
+    let folder = Folder::for_kiln(
+        &(pair("a", "b") + &pair("b", "a") + "build c: do\n  line = [ -e ended ]"),
+    );
+    let script = "mkfifo slots; exec 3<>slots; printf + >&3; MAKEFLAGS=--jobserver-auth=fifo:slots \"$@\" >&2 &&
+        echo . >&3 && head -n1 <&3";
+    let ran = folder.shell(script).output().unwrap();
+    assert_eq!(ran.stdout, b"+.\n", "{ran:?}");
+}

@@ -200,3 +200,25 @@ fn a_build_leaves_the_time_of_its_folder_to_its_steps() {
     assert_eq!(folder.build(""), (true, [].into()));
     assert_eq!(folder.read("a"), ".ninja_log\na\nbuild.ninja\nran\n");
 }
+
+#[test]
+fn a_header_with_a_caret_builds_an_object_that_includes_it() {
+    let edges = "build other: do\nbuild a.o: do\n  line = touch a.o; echo a.o: a.h >a.d\n  depfile = a.d\n  deps = gcc";
+    for folder in [Folder::for_ninja(edges), Folder::for_kiln(edges)] {
+        folder.write("a.h", "");
+        assert!(folder.build("a.o").0);
+        folder.write("a.h", "");
+        assert_eq!(folder.build("a.h"), (true, [].into()));
+        assert_eq!(folder.build("a.h^"), (true, ["a.o".into()].into()));
+        assert!(!folder.build("b.h^").0 && !folder.build("-t clean a.h^").0 && folder.has("a.o"));
+    }
+}
+
+#[test]
+fn in_a_folder_of_ninja_1_11_a_step_that_touches_its_input_runs_once() {
+    let folder = Folder::for_kiln("build out: do in\n  line = sleep 0.1; touch in out");
+    folder.write("in", "");
+    folder.write(".ninja_log", "# ninja log v5\n");
+    assert_eq!(folder.build(""), (true, ["out".into()].into()));
+    assert_eq!(folder.build(""), (true, [].into()));
+}
