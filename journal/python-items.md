@@ -23,7 +23,7 @@ Under a wrapped `os.urandom`, SciPy 1.17, pandas 3.1 and OpenCV 5.1 left no thre
 
 **The exit.** Each item joins its threads and runs its `atexit` handlers. The rest of Python's exit matters only if a descriptor is still open, an object has a finalizer, or an unknown package was imported. The collector's list is short, since all from before the fork is frozen. In any of those cases, the item exits in the ordinary way.
 
-Of the 17.6 ms that an item's own process takes, 1.9 pass before its first line, 5.2 go to the user's top level, and 8.9 to the function, which includes Pillow's plugin. It takes 2,100 page faults, which no warming of Kiln's own code would remove.
+Of the 17.6 ms that an item's own process takes, 1.9 pass before its first line, 5.2 go to the user's top level, and 8.9 to the function, which includes Pillow's plugin. It takes 2,100 page faults.
 
 ## The files
 
@@ -39,3 +39,21 @@ The sandbox allows no mounts or namespaces, and its whole root is writable. So `
 After such a write, each later item gets its own sandbox.
 
 ## The cost
+
+`bench/python_cook.py --cores 4` ran debug builds of f5ca8c1d and 24c5c862 in turn, three times each, on a machine with a load of 60 to 120. So only processor seconds can be compared. They are the median and the range.
+The old example had batches of 200, and the new one has 50. The bytes equalled Ray's each time.
+
+| Processor seconds | Before | After |
+|---|---|---|
+| The conversion alone | 8.6 (7.5-8.7) | 8.6 (8.3-8.9) |
+| Ray, cold | 20.2 (18.4-20.5) | 20.4 (19.2-21.6) |
+| Kiln, cold | 25.6 (22.6-28.6) | **92.5** (90.6-100.2) |
+| After one edit | 2.3 (2.2-2.4) | 2.8 (2.7-3.0) |
+| A colleague | 1.0 (0.9-1.1) | 1.6 (1.5-1.9) |
+| From an edit to a small job's result | 0.13 (0.13-0.15) | 0.16 (0.13-0.16) |
+| 2,000 tiny async tasks | 11.0 (9.9-11.7) | 10.9 (7.6-13.7) |
+
+The cold cook took 13 s before, and 35 to 44 s after. It costs 32 ms more for each texture, which itself takes 4.
+With batches of 200, one run of 700 textures cost 22 ms more for each, but an edit then cost 6.8 processor seconds. So the example has the smaller batches.
+
+What stands in the way is the fork and the page faults that follow it. An author whose items are this small can give one call a list of files.
