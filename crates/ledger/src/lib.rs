@@ -13,6 +13,7 @@ mod fresh_starts;
 mod history;
 mod job;
 mod open_jobs;
+mod privacy;
 mod quota;
 mod recompute;
 mod rerun;

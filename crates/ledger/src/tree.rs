@@ -268,6 +268,7 @@ impl Ledger {
     pub(crate) fn record_outcome(&mut self, id: TaskId, outcome: Outcome) {
         self.close_history(id, &outcome);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
+        job.settle_privacy(id);
         let end_number = job.number_end();
         let task = &mut job.tasks[&id];
         debug_assert!(task.outcome().is_none(), "promise 1: the outcome of {id} must never change");
@@ -287,10 +288,9 @@ impl Ledger {
 
         let mut to_wake = Vec::from_iter(job.parked_on.remove(&id).unwrap_or_default());
         if let (Some(parent_id), spawned_by) = (task.parent, task.spawned_by) {
-            let (is_wanted, is_private) = (task.is_wanted(), task.is_private);
+            let is_wanted = task.is_wanted();
             let parent = &mut job.tasks[&parent_id];
             parent.open_children -= 1;
-            parent.is_private |= is_private;
             if is_wanted {
                 parent.restarts.note_end();
                 parent.note_progress();

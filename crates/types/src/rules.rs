@@ -11,9 +11,10 @@ pub enum Rules {
     Format9,
     Format10,
     Format11,
-    /// Later formats have changed neither.
-    #[default]
+    /// Format 13 changed neither.
     Format12,
+    #[default]
+    Format14,
 }
 
 impl Rules {

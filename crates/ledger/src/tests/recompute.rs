@@ -176,3 +176,39 @@ fn each_attempt_of_a_restarted_parent_is_recomputed_with_its_own_cuts_after_the_
     });
     assert_eq!(targets, [(vec![3, 5, 8], vec![]), (vec![9], vec![writers[0]])]);
 }
+
+#[test]
+fn a_result_that_may_hold_a_private_childs_bytes_is_private_whichever_way_it_was_made() {
+    for is_private in [false, true] {
+        let mut rig = Rig::new();
+        let mut root = restarts::Parent::start(&mut rig, JOB.root());
+        let bundle = root.spawn(&mut rig, "bundle");
+        let mut first = restarts::Parent::start(&mut rig, bundle);
+        let key = first.spawn(&mut rig, "key");
+        let joiner = first.spawn_given(&mut rig, "joiner", &[key]);
+        rig.apply(LedgerCommand::Reuse { task: key, result: Arc::default(), is_private });
+        let joining = rig.assign(joiner, 1);
+        rig.finish(joining, value(1));
+        first.write_result(&mut rig);
+
+        let mut again = restarts::Parent::recompute(&mut rig);
+        let recomputation = again.attempt.task;
+        again.spawn(&mut rig, "key");
+        again.spawn_given(&mut rig, "joiner", &[key]);
+        again.write_result(&mut rig);
+        for task in [joiner, bundle, recomputation].map(|it| rig.ledger.task(it).unwrap()) {
+            assert_eq!((task.outcome().is_some(), task.is_private), (true, is_private));
+        }
+    }
+}
+
+#[test]
+fn a_parent_that_began_before_format_14_leaves_no_result_for_reuse() {
+    let mut rig = Rig::new();
+    let tasks = [spec("leaf"), Spec { caps: Caps::all(), ..spec("parent") }];
+    let tasks = tasks.map(|it| Task::new(it.into()));
+    let job = rig.ledger.live_job_mut(JOB);
+    assert_eq!(tasks.each_ref().map(|it| job.knows_privacy_of(it)), [true, true]);
+    job.rules = Rules::Format12;
+    assert_eq!(tasks.each_ref().map(|it| job.knows_privacy_of(it)), [true, false]);
+}

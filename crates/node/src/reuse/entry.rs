@@ -6,9 +6,9 @@ use kiln_types::{Cap, Manifest, ObjectKind, Payload, Spec};
 
 use crate::kv_values::encode;
 
-/// Follows each result. It is raised when a guest that does the same could be shown something else.
-/// Format 7 wrote nothing there.
-const RULES: u8 = 4;
+/// Follows each result. It is raised when a guest that does the same could be shown something else, or
+/// when stored results may be wrong. Format 7 wrote nothing there.
+const RULES: u8 = 5;
 
 /// A result as it was found.
 pub(super) struct Entry {
@@ -33,8 +33,10 @@ impl Entry {
         Some(Self { result, rules, owner })
     }
 
-    pub(super) fn has_current_rules(&self) -> bool {
-        self.rules == RULES
+    /// Whether it holds for this task, whatever the task's module imports.
+    pub(super) fn has_current_rules(&self, spec: &Spec) -> bool {
+        // Under the last rules, a parent's result could hold another user's random bytes, or a late child's win.
+        self.rules == RULES || self.rules == 4 && !spec.caps.allows(Cap::Join)
     }
 
     /// Whether a result of earlier rules is what the task would give now. Its record does not say whether
@@ -57,7 +59,7 @@ impl Entry {
         // Format 10 left a user's file out of listings if it had the name of the table of hard links.
         let may_have_listed = self.rules == 3
             && spec.args.objects.iter().any(|it| it.handle.kind == ObjectKind::Tree);
-        !is_outdated && !may_meet_links && !may_have_listed && !spec.caps.allows(Cap::Spawn)
+        !is_outdated && !may_meet_links && !may_have_listed && !spec.caps.allows(Cap::Join)
     }
 }
 
@@ -66,12 +68,12 @@ fn a_result_of_an_earlier_format_is_kept_only_if_its_task_could_see_nothing_that
     use kiln_types::{Caps, Handle};
 
     let result = Payload { value: vec![7].into(), ..Payload::default() };
-    let is_current = |value: Vec<u8>| Entry::decode(&value).unwrap().has_current_rules();
-    assert_eq!([encode(&result), Entry::encode(&result, None)].map(is_current), [false, true]);
-
     let command = Manifest::of_command();
     let module = Handle { kind: ObjectKind::Blob, len_bytes: 0, hash: [0; 32] }.into();
     let leaf = command.spec("tool", module, Payload::default(), Caps::all()).unwrap();
+    let is_current = |value: Vec<u8>| Entry::decode(&value).unwrap().has_current_rules(&leaf);
+    assert_eq!([encode(&result), Entry::encode(&result, None)].map(is_current), [false, true]);
+
     let is_kept = |spec: &Spec, manifest: &Manifest, import: &str| {
         let wasi_imports = [import.into()].into();
         let entry = Entry::decode(&encode(&result)).unwrap();
@@ -97,4 +99,19 @@ fn a_result_of_an_earlier_format_is_kept_only_if_its_task_could_see_nothing_that
     lister.args.objects.push(Handle { kind: ObjectKind::Tree, ..leaf.module.handle }.into());
     assert!(!of_format_10.outlives_its_rules(&lister, &task));
     assert!(!is_kept(&Spec { caps: Caps::all(), ..leaf }, &task, "fd_write"));
+}
+
+#[test]
+fn a_parents_result_of_format_13_is_never_reused_and_a_leafs_still_is() {
+    use kiln_types::{Caps, Handle};
+
+    let module = Handle { kind: ObjectKind::Blob, len_bytes: 0, hash: [0; 32] }.into();
+    let leaf = Manifest::of_command().spec("a", module, Payload::default(), Caps::all()).unwrap();
+    let parent = Spec { caps: Caps::all(), ..leaf.clone() };
+    for owner in [None, Some("bob")] {
+        let entry = Entry::decode(&encode(&(Payload::default(), 4_u8, owner))).unwrap();
+        let is_kept =
+            |it| entry.has_current_rules(it) || entry.outlives_its_rules(it, &Manifest::default());
+        assert_eq!([&leaf, &parent].map(is_kept), [true, false]);
+    }
 }

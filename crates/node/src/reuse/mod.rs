@@ -148,7 +148,7 @@ impl ReusableResults {
         };
         let Some(entry) = entry else { return StoredResult::Miss };
         let manifest = || self.modules.manifest(UserKey(user_id(user)), &spec.module);
-        if entry.has_current_rules()
+        if entry.has_current_rules(spec)
             || manifest().await.is_ok_and(|it| entry.outlives_its_rules(spec, &it))
         {
             StoredResult::Hit(entry.result, entry.owner.is_some())

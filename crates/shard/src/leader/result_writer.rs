@@ -10,7 +10,7 @@ use std::{
 };
 
 use kiln_ledger::Ledger;
-use kiln_types::{JobId, Outcome, Rules, TaskId};
+use kiln_types::{JobId, Outcome, TaskId};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{Finished, LeaderIo};
@@ -86,10 +86,7 @@ impl ResultWriter {
     /// Queues the task's result for [`Self::send_due`], if others may reuse it.
     pub(super) fn record_result(&mut self, ledger: &Ledger, id: TaskId) {
         let Some(job) = ledger.job(id.job).filter(|job| job.reuse) else { return };
-        // In an older job, nothing says which results hold random bytes.
-        let Some(task) = job.tasks.get(&id).filter(|_| job.rules >= Rules::Format11) else {
-            return;
-        };
+        let Some(task) = job.tasks.get(&id).filter(|it| job.knows_privacy_of(it)) else { return };
         let Some(result) = task.reusable_result() else { return };
         let accepted = AcceptedResult {
             spec: task.spec.clone(),
