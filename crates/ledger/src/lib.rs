@@ -97,9 +97,10 @@ impl Ledger {
         debug_assert!(self.effects.is_empty());
         let details = history::CommandDetails::of(&command);
         let has_finished = match &command {
-            LedgerCommand::Attempt(AttemptEvent { attempt, action: Action::Finish(_) }) => {
-                Some(*attempt)
-            }
+            LedgerCommand::Attempt(AttemptEvent {
+                attempt,
+                action: Action::Finish(_) | Action::Park { .. },
+            }) => Some(*attempt),
             _ => None,
         };
         match command {

@@ -3,9 +3,11 @@
 //! Shard 0 grants seats to shards (`shard/settings.rs`). The ledger refuses to assign a task that needs a
 //! seat and has none, and queues it here. So a task whose result is reused never waits for a seat.
 //!
-//! A seat is good for one attempt, and then goes back to shard 0, so that shards take turns. An attempt
-//! that did not report its own end may still run, perhaps on a node that is cut off. It keeps its seat until
-//! the leader knows that it has stopped (`shard/leader/seats.rs`).
+//! A leaf's seat is good for one attempt, and then goes back to shard 0, so that shards take turns. A task that
+//! waits for others keeps its seat until it ends, since its work goes on while it is parked or restarted.
+//!
+//! An attempt that did not report its own end may still run, perhaps on a node that is cut off. No other attempt
+//! gets its seat until the leader knows that it has stopped (`shard/leader/seats.rs`).
 
 use std::{cmp::Reverse, ops::Bound, sync::Arc};
 
@@ -14,7 +16,7 @@ use kiln_protocol::settings::{SeatReport, SeatTally};
 use kiln_types::{AttemptId, Failure, JobId, NodeRef, Priority, Refusal, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Effect, Ledger};
+use crate::{Effect, Ledger, TaskState};
 
 /// The most tasks that one command seats or refuses.
 const STEP_TASKS: u64 = 4_096;
@@ -53,12 +55,21 @@ struct SeatClaim {
     user: Arc<str>,
     /// `None` once it has its seat.
     place: Option<Place>,
+    /// The task's stopping attempt, if that still sits in the seat which the task keeps.
+    #[serde(default)]
+    occupant: Option<AttemptId>,
+}
+
+impl SeatClaim {
+    fn must_wait(&self) -> bool {
+        self.place.is_some() || self.occupant.is_some()
+    }
 }
 
 impl Seats {
     /// The limit for whose seat the task waits, if it does.
     pub fn awaited_by(&self, task: TaskId) -> Option<&str> {
-        self.claims.get(&task).filter(|it| it.place.is_some()).map(|it| &*it.limit)
+        self.claims.get(&task).filter(|it| it.must_wait()).map(|it| &*it.limit)
     }
 
     /// What shard 0 should be told of each limit that this shard has used.
@@ -79,7 +90,7 @@ impl Seats {
         let state = self.limits.entry(limit.clone()).or_default();
         state.queues.entry(user.clone()).or_default().insert((place, task));
         state.waiting += 1;
-        self.claims.insert(task, SeatClaim { limit, user, place: Some(place) });
+        self.claims.insert(task, SeatClaim { limit, user, place: Some(place), occupant: None });
     }
 
     /// Takes a task's claim away, and out of its queue. A seat that it had is still counted as taken.
@@ -122,7 +133,7 @@ impl Ledger {
         let job = &self.jobs[&id.job];
         let Some(limit) = job.tasks[&id].spec.options.seat() else { return false };
         if let Some(claim) = self.seats.claims.get(&id) {
-            return claim.place.is_some();
+            return claim.must_wait();
         }
         self.seats.arrivals += 1;
         let place = (Reverse(job.options.priority), self.seats.arrivals);
@@ -163,14 +174,17 @@ impl Ledger {
 
     pub(crate) fn free_seats(&mut self, stopped: Vec<AttemptId>) {
         for attempt in stopped {
-            if let Some((limit, _)) = self.seats.stopping.remove(&attempt) {
-                self.seats.give_back(&limit);
+            let Some((limit, _)) = self.seats.stopping.remove(&attempt) else { continue };
+            let claim = self.seats.claims.get_mut(&attempt.task);
+            match claim.and_then(|it| it.occupant.take_if(|it| *it == attempt)) {
+                Some(_) => self.effects.push(Effect::Ready(attempt.task)),
+                None => self.seats.give_back(&limit),
             }
         }
     }
 
     /// Ends the claims of the attempts and tasks that the latest command has ended. If that was an attempt's
-    /// own report of its end, this is the attempt that `has_finished`.
+    /// own report that it has finished or been parked, this is the attempt that `has_finished`.
     pub(crate) fn review_seats(&mut self, has_finished: Option<AttemptId>) {
         if self.seats.claims.is_empty() {
             return;
@@ -183,14 +197,31 @@ impl Ledger {
                 Effect::Ended(task) => (task, None),
                 _ => continue,
             };
-            match (self.seats.withdraw(task).filter(|it| it.place.is_none()), may_run) {
-                (Some(seated), Some((attempt, node))) => {
-                    _ = self.seats.stopping.insert(attempt, (seated.limit, node))
-                }
-                (Some(seated), None) => self.seats.give_back(&seated.limit),
-                (None, _) => {}
+            let Some(claim) = self.seats.claims.get(&task).cloned() else { continue };
+            let is_kept = claim.place.is_none() && self.keeps_its_seat(task);
+            if is_kept {
+                self.seats.claims[&task].occupant = may_run.map(|it| it.0);
+            } else {
+                self.seats.withdraw(task);
+            }
+            match may_run {
+                _ if claim.must_wait() => {}
+                Some((attempt, node)) => _ = self.seats.stopping.insert(attempt, (claim.limit, node)),
+                None if is_kept => {}
+                None => self.seats.give_back(&claim.limit),
             }
         }
+    }
+
+    /// Whether a task that has lost its attempt is still under way.
+    fn keeps_its_seat(&self, id: TaskId) -> bool {
+        let task = self.task(id).filter(|it| it.decided().is_none());
+        task.is_some_and(|task| {
+            task.has_children()
+                || task.state == TaskState::Parked
+                || !task.spec.args.tasks.is_empty()
+                || self.jobs[&id.job].has_history(id)
+        })
     }
 
     /// Changes a live job's priority, and with it the places of its tasks that wait for seats.

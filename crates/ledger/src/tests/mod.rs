@@ -94,6 +94,10 @@ fn cancel(child: TaskId) -> Action {
     Action::Cancel { child, commands: Commands::default() }
 }
 
+fn park(open_children: u32) -> Action {
+    Action::Park { open_children, others: Vec::new() }
+}
+
 fn hash(value: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
     value.hash(&mut hasher);

@@ -71,3 +71,46 @@ fn a_task_that_names_no_limit_fails_and_leaves_nothing_behind() {
     assert!(matches!(outcome, Some(Outcome::Failed(it)) if it.kind.code() == "bad_limit"));
     assert_eq!(rig.ledger.seats().reports().count(), 0);
 }
+
+/// Seats a parent that has one child, while another job waits for the same seat.
+fn seated_parent(rig: &mut Rig) -> (AttemptId, TaskId) {
+    let [parent, _] = [2, 3].map(|byte| queue(rig, "ada", byte));
+    grant(rig, 1);
+    let attempt = rig.assign(parent, 0);
+    (attempt, rig.spawn(attempt, "child"))
+}
+
+#[test]
+fn a_parked_parent_keeps_its_seat_and_goes_on_in_it() {
+    let mut rig = Rig::new();
+    let (parent, child) = seated_parent(&mut rig);
+    rig.send_event(parent, park(1));
+    rig.apply(LedgerCommand::FreeSeats(vec![parent]));
+    assert_eq!((rig.state(parent.task), standing(&rig)), (&TaskState::Parked, (1, 1)));
+    let child = rig.assign(child, 1);
+    rig.finish(child, value(1));
+    let parent = rig.assign(parent.task, 1);
+    rig.skip_replay(parent);
+    rig.finish(parent, value(1));
+    assert_eq!(standing(&rig), (0, 1));
+}
+
+#[test]
+fn a_parent_that_loses_its_node_keeps_its_seat_and_restarts_once_its_last_attempt_has_stopped() {
+    for is_cancelled in [false, true] {
+        let mut rig = Rig::new();
+        let (lost, _) = seated_parent(&mut rig);
+        rig.lose(0);
+        assert_eq!(rig.apply(LedgerCommand::Assign { task: lost.task, node: node(1).node }), []);
+        if is_cancelled {
+            rig.apply(LedgerCommand::Cancel { task: lost.task });
+        }
+        assert_eq!(standing(&rig), (1, 1));
+        let effects = [0, 1].map(|_| rig.apply(LedgerCommand::FreeSeats(vec![lost]))).concat();
+        assert_eq!(standing(&rig), (u64::from(!is_cancelled), 1));
+        if !is_cancelled {
+            assert_eq!(effects, [Effect::Ready(lost.task)]);
+            rig.assign(lost.task, 1);
+        }
+    }
+}
