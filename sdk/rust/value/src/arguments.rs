@@ -4,6 +4,8 @@
 //! of the fields. The decoder then cannot tell whether `"inf"` is text, whether `1e39` is bound for an
 //! `f32`, or whether a handle is wanted as its text. So it notes each such doubt, and the value that it
 //! read is written again to see what became of it. A value without doubts is read once.
+//!
+//! Serde also drops a misspelt field, and gives the one that was meant its default. That is refused.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -12,7 +14,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     Error, Form, Receiver, Result,
     de::{Decoder, Doubts, Reading},
-    floats,
+    floats, outline,
     read_back::{Slot, summarize},
     ser::Plan,
     summary::{Digest, Summary},
@@ -122,10 +124,19 @@ impl Arguments<'_> {
     fn read(&mut self, reading: &Reading) -> Result<Trial> {
         let mut decoder = Decoder::new(self.bytes, self.receiver, reading);
         let (outcome, given) = (self.slot.read(&mut decoder), decoder.doubts);
+        let structs = decoder.structs;
         self.has_text_handles |= given.has_text_handles;
         let known = BTreeSet::from_iter(self.places.iter().copied());
         self.places.extend(given.places.iter().filter(|it| !known.contains(it)));
         outcome?;
+        if given.has_ignored && !reading.notes_structs {
+            return self.read(&Reading { notes_structs: true, ..reading.clone() });
+        } else if given.has_ignored
+            && let Ok(copy) = summarize(self.slot, &Plan { is_outlined: true, ..Plan::default() })
+            && let Some(mistake) = outline::misspelt(&structs, &copy.outline)
+        {
+            return Err(Error::new(mistake));
+        }
         let held = given.is_any().then(|| summarize(self.slot, &Plan::default()));
         Ok(Trial { held: held.and_then(Result::ok).unwrap_or_default(), given })
     }

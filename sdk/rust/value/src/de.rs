@@ -98,6 +98,8 @@ pub(crate) struct Doubts {
     pub(crate) places: BTreeSet<Digest>,
     pub(crate) fragile: Vec<Fragile>,
     pub(crate) has_text_handles: bool,
+    /// Whether a type has passed over a value, as a struct does with a field that it does not know.
+    pub(crate) has_ignored: bool,
     pub(crate) handles: usize,
     pub(crate) non_finite: NonFinite,
 }
@@ -419,6 +421,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
     }
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.doubts.has_ignored = true;
         self.skip().and_then(|()| visitor.visit_unit())
     }
 

@@ -79,6 +79,22 @@ pub(crate) fn misplaced(
     }
 }
 
+/// Describes a key that a struct has dropped while it gave a default to a field that the key may have been meant
+/// for. `copy` is the outline of what was read, which has the fields that are only ever written.
+pub(crate) fn misspelt(structs: &BTreeSet<ReadStruct>, copy: &[Part]) -> Option<String> {
+    let written = BTreeSet::from_iter(copy.iter().map(|it| it.name.as_bytes()));
+    structs.iter().find_map(|ReadStruct { owner, reads, given }| {
+        let is_known = |key: &[u8]| written.contains(key) || reads.iter().any(|it| it.as_bytes() == key);
+        let unknown = given.iter().find(|key| !is_known(key))?;
+        let missing = reads.iter().filter(|it| !given.contains(&it.as_bytes()));
+        let missing = Vec::from_iter(missing.map(|it| format!("`{it}`")));
+        (!missing.is_empty()).then(|| {
+            let (name, key, missing) = (owner.name, String::from_utf8_lossy(unknown), missing.join(", "));
+            format!("`{name}` has no field `{key}`, and was not given {missing}; correct that name, or leave it out")
+        })
+    })
+}
+
 /// The outline without these fields, and without all that is inside them.
 fn without<'a>(fields: &'a Fields, mut outline: &'a [Part]) -> impl Iterator<Item = &'a Part> {
     iter::from_fn(move || {

@@ -458,3 +458,23 @@ fn the_variants_in_a_long_list_may_differ_on_whether_inf_is_text() {
     let settings: Vec<Setting> = decode_arguments(&given).unwrap();
     assert_eq!(settings, Vec::from_iter((0..50).flat_map(pair)));
 }
+
+#[test]
+fn a_misspelt_field_is_refused_and_does_not_become_a_default() {
+    use serde_json::json;
+
+    #[derive(Debug, Serialize, serde::Deserialize)]
+    struct Settings {
+        level: Option<u32>,
+        #[serde(skip_deserializing)]
+        note: u32,
+    }
+    let level_in = |given: serde_json::Value| {
+        decode_arguments::<Vec<Settings>>(&delivered(encode(&[given]).unwrap()))
+            .map(|it| it[0].level)
+    };
+    let refusal = level_in(json!({"levle": 3})).unwrap_err().to_string();
+    assert!(refusal.contains("no field `levle`") && refusal.contains("`level`"), "{refusal}");
+    let allowed = [json!({}), json!({"note": 1}), json!({"level": 3, "comment": "a"})];
+    assert_eq!(allowed.map(|it| level_in(it).unwrap()), [None, None, Some(3)]);
+}
