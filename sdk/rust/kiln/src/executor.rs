@@ -15,12 +15,12 @@ use std::{
 
 use crate::{
     overlap,
-    races::{self, End, Kind},
+    races::{self, End, Kind, Ticket},
     sys,
 };
 
-/// The host is polled for ended children after this many polls, so that a future that keeps waking
-/// itself cannot starve them.
+/// After this many polls in a row the executor acts as if the task had nothing to do, so that a future that
+/// keeps waking itself cannot starve the others.
 const POLLS_BETWEEN_HOST_CALLS: u32 = 64;
 
 /// Outcomes that come before anything has awaited them are kept up to this size in all. Past it only
@@ -58,6 +58,7 @@ enum TimerState {
 
 thread_local! {
     static WAITS: RefCell<WaitState> = RefCell::default();
+    static WOKEN: Arc<Woken> = Arc::default();
     static EARLY_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
@@ -110,6 +111,14 @@ pub(crate) struct JoinState {
     outcome: OnceLock<Outcome>,
     early: Mutex<Option<Early>>,
     wakers: Mutex<Vec<Waker>>,
+}
+
+/// What each clone of a [`Task`](crate::Task) has of its own.
+#[derive(Default)]
+pub(crate) struct Joiner {
+    /// The index of its waker in the list of those that wait for the task.
+    waker_index: Option<usize>,
+    ticket: Ticket,
 }
 
 impl JoinState {
@@ -166,20 +175,20 @@ impl JoinState {
     }
 
     /// It is `None` if the task has not ended.
-    fn take_look(&self, waker: &Waker) -> Option<Poll<&Outcome>> {
+    fn take_look(&self, ticket: &mut Ticket, waker: &Waker) -> Option<Poll<&Outcome>> {
         let (end, outcome) = (self.end.get()?, self.outcome.get()?);
-        Some(if end.may_be_seen(waker) { Poll::Ready(outcome) } else { Poll::Pending })
+        Some(if end.may_be_seen(ticket, waker) { Poll::Ready(outcome) } else { Poll::Pending })
     }
 
     pub(crate) fn poll(
         self: &Arc<Self>,
         waker: &Waker,
-        index: &mut Option<usize>,
+        Joiner { waker_index: index, ticket }: &mut Joiner,
     ) -> Poll<&Outcome> {
         if let Some(early) = self.early().take() {
             _ = self.outcome.set(early.into_outcome(self.id));
         }
-        if let Some(polled) = self.take_look(waker) {
+        if let Some(polled) = self.take_look(ticket, waker) {
             return polled;
         }
         self.watch();
@@ -190,7 +199,7 @@ impl JoinState {
         // A loop of `now_or_never` never returns to the executor, which would have asked the host.
         if self.polled_in.swap(turn, Relaxed) == turn {
             wait(Some(0));
-            if let Some(polled) = self.take_look(waker) {
+            if let Some(polled) = self.take_look(ticket, waker) {
                 return polled;
             }
         }
@@ -277,6 +286,7 @@ pub(crate) fn asked_count() -> u64 {
     WAITS.with_borrow(|waits| waits.asked_count)
 }
 
+#[derive(Default)]
 struct Woken(AtomicBool);
 
 impl Wake for Woken {
@@ -286,34 +296,47 @@ impl Wake for Woken {
 }
 
 pub(crate) fn block_on<T>(mut future: Pin<&mut dyn Future<Output = T>>) -> T {
-    let woken = Arc::new(Woken(AtomicBool::new(false)));
+    let woken = WOKEN.with(Arc::clone);
     let waker = Waker::from(woken.clone());
-    let mut poll_count = 0u32;
+    let mut busy_polls = 0u32;
     loop {
         WAITS.with_borrow_mut(|waits| waits.turn = waits.turn.checked_add(1).unwrap_or(1));
+        races::begin_turn(&waker);
         if let Poll::Ready(value) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
             return value;
         }
+        busy_polls = if woken.0.load(Relaxed) { busy_polls + 1 } else { 0 };
         if overlap::take_has_yielded() {
             catch_up();
-        } else if woken.0.load(Relaxed) {
-            poll_count = poll_count.wrapping_add(1);
-            if poll_count.is_multiple_of(POLLS_BETWEEN_HOST_CALLS) {
-                wait(Some(0));
-            }
+        } else if busy_polls >= POLLS_BETWEEN_HOST_CALLS {
+            busy_polls = 0;
+            wait(Some(0));
+            races::release_first();
         }
-        races::end_turn();
         while !woken.0.swap(false, Relaxed) {
-            if !races::end_turn() {
+            if !races::release_first() {
                 wait(None);
             }
         }
     }
 }
 
+/// Call this after a sleep. A loop that probes a stream of tasks may never return to the executor.
+pub(crate) fn after_sleep() {
+    catch_up();
+    WOKEN.with(|woken| {
+        let was_woken = woken.0.swap(false, Relaxed);
+        // If that wakes the task's own future, the executor will get its chance.
+        if races::release_first() && woken.0.load(Relaxed) {
+            races::revoke_release();
+        }
+        woken.0.fetch_or(was_woken, Relaxed);
+    });
+}
+
 /// Lets ends and timers through between reads and after a sleep, which may be long. Asking the host about
 /// ends can cost the slot, so a task that only reads and spawns does not.
-pub(crate) fn catch_up() {
+fn catch_up() {
     if WAITS.with_borrow(|waits| waits.is_joining || !waits.timers.is_empty()) {
         wait(Some(0));
     }

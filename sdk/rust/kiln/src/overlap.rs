@@ -6,6 +6,8 @@
 
 use std::{cell::Cell, future::poll_fn, task::Poll};
 
+use crate::races::Ticket;
+
 thread_local! {
     /// How many reads have begun, and have not yet called the host.
     static WAITING_COUNT: Cell<usize> = const { Cell::new(0) };
@@ -26,10 +28,10 @@ pub(crate) async fn yield_before_read(hint: impl FnOnce()) {
         hint();
     }
     let _waiting = WaitingRead;
-    let mut is_first_poll = true;
+    let (mut is_first_poll, mut ticket) = (true, Ticket::default());
     poll_fn(|context| {
         if !std::mem::take(&mut is_first_poll) {
-            return Poll::Ready(());
+            return if ticket.lets_read(context.waker()) { Poll::Ready(()) } else { Poll::Pending };
         }
         HAS_YIELDED.set(true);
         context.waker().wake_by_ref();

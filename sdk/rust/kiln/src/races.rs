@@ -1,42 +1,64 @@
-//! Lets the log's order decide a race between tasks and timers that have all ended by the time they are polled.
+//! Lets the earlier end win a race between tasks and timers that have all ended by the time they are polled.
 //!
 //! `select` takes the first future that it finds ready, and a parent that was computing, or was down, finds
-//! them all ready. So a future *gives way*, by staying pending, while an earlier end of the other sort has yet
-//! to be seen. If that end is its rival's, the rival is polled in the same turn and wins. If nothing has been
-//! seen by the end of the turn, the earliest future that gave way is let through.
+//! them all ready. So a future whose end may have an earlier rival stays pending, and joins a queue. Whenever
+//! the task has nothing left to do, the executor *releases* the future in the queue whose end came first. The
+//! task thus meets the ends that it is waiting for one at a time and in order, as if it had never been away.
+//! Each clone of a task queues by itself, and queues again for each race.
+//!
+//! A loop that polls and never waits leaves the executor no such moment. So a future that keeps being polled
+//! in vain releases the first in the queue itself.
 
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
+    sync::{Mutex, PoisonError},
     task::Waker,
 };
+
+/// How many polls in vain show that a future's owner does not wait for it.
+const PATIENCE: u32 = 2;
+/// Each clone of a `Shared` polls the future inside, so it takes this many such polls to show as much as one.
+const POLLS_THROUGH_A_COMBINATOR: u32 = 1 << 15;
+/// The place of a read, which is later than every end.
+const READ_PLACE: u64 = u64::MAX;
 
 thread_local! {
     static RACES: RefCell<Races> = RefCell::default();
 }
 
+/// Orders the queue: by the place of a future's end, and then by when the future first came.
+type Key = (u64, u64);
+
 #[derive(Default)]
 struct Races {
     heard_count: u64,
-    /// The places of the ends that no future has found ready, and that one still could.
-    unseen_tasks: BTreeSet<u64>,
-    unseen_timers: BTreeSet<u64>,
-    /// Those whose futures have given way, each with when it last did.
-    giving_way: BTreeMap<u64, (Moment, Vec<Waker>)>,
-    /// Rises whenever the earliest of those is let through.
+    tasks: Rivals,
+    timers: Rivals,
+    queue: BTreeMap<Key, Waker>,
+    arrival_count: u64,
+    /// The future that may be ready now. That lapses once any future is, since the task may then begin new races.
+    released: Option<Key>,
+    release_count: u64,
+    /// How often a future has been ready while others were kept waiting.
+    win_count: u64,
+    /// Counts the polls of the task's own future.
     turn: u64,
-    /// Rises whenever an end is seen. The futures may then be in other races, and must give way afresh.
-    round: u64,
-    /// The end that need not give way again, until this round or the next turn is over.
-    let_through: Option<u64>,
-    /// The round in which a timer of zero was last dropped after giving way for nothing.
-    starved_in: Option<u64>,
+    /// The address of that future's waker.
+    executor: usize,
+    /// Whether a timer of zero has been probed in vain and dropped, since a future was last ready.
+    has_starved_a_timer: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Moment {
-    round: u64,
-    turn: u64,
+/// The places of the ends of one sort, tasks' or timers', that may yet win a race.
+#[derive(Default)]
+struct Rivals {
+    /// Those that some future still has.
+    held: BTreeSet<u64>,
+    /// Those of them that no future has been ready with.
+    unseen: BTreeSet<u64>,
+    /// The earliest that was given to a combinator, which may be a `Shared` that keeps it.
+    first_passed_on: Option<u64>,
 }
 
 /// What has ended.
@@ -48,10 +70,50 @@ pub(crate) enum Kind {
     ZeroTimer,
 }
 
+/// Who polls a future, as its waker shows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Poller {
+    /// The task's own future, through any number of `select`s and `join`s.
+    Executor,
+    /// One that has wakers of its own, such as `FuturesUnordered` or `Shared`.
+    Combinator,
+    /// Nobody who can be woken, as with `now_or_never`.
+    Probe,
+}
+
 /// An end that the host has reported, with its place in the order of those.
 pub(crate) struct End {
     place: u64,
     kind: Kind,
+    /// A probe uses up its clone of a task, so all probes of one end share a ticket.
+    probes: Mutex<Ticket>,
+}
+
+/// One future's standing in the queue. It is empty unless the future has been kept waiting.
+#[derive(Default)]
+pub(crate) struct Ticket(Option<Box<Waiter>>);
+
+/// A waiting future, and what the counters of [`Races`] said when it was last polled.
+struct Waiter {
+    key: Key,
+    /// How often it has been polled in vain, in parts of [`POLLS_THROUGH_A_COMBINATOR`].
+    vain_polls: u32,
+    turn: u64,
+    win_count: u64,
+    release_count: u64,
+}
+
+/// Wakers can run any code, so they are woken and dropped only once [`RACES`] is free again.
+#[derive(Default)]
+struct Aftermath {
+    to_wake: Option<Waker>,
+    to_drop: Option<Waker>,
+}
+
+impl Drop for Aftermath {
+    fn drop(&mut self) {
+        self.to_wake.take().into_iter().for_each(Waker::wake);
+    }
 }
 
 impl End {
@@ -59,93 +121,184 @@ impl End {
         RACES.with_borrow_mut(|races| {
             races.heard_count += 1;
             let place = races.heard_count;
-            races.unseen(kind).insert(place);
-            Self { place, kind }
+            let Rivals { held, unseen, .. } = races.rivals(kind);
+            held.insert(place);
+            unseen.insert(place);
+            Self { place, kind, probes: Mutex::default() }
         })
     }
 
-    /// Whether its future may be ready now. If not, `waker` is woken when it should be polled again.
-    pub(crate) fn may_be_seen(&self, waker: &Waker) -> bool {
-        let waker = waker.clone();
-        // Wakers can run any code, so they are woken and dropped outside the borrow.
-        let (may_be_seen, to_wake) = RACES.with_borrow_mut(|races| races.look_at(self, waker));
-        to_wake.into_iter().for_each(Waker::wake);
-        may_be_seen
+    /// Whether the future that has `ticket` may be ready now. If not, `waker` is woken when it should ask again.
+    pub(crate) fn may_be_seen(&self, ticket: &mut Ticket, waker: &Waker) -> bool {
+        let (poller, must_queue) = RACES.with_borrow(|races| {
+            let poller = races.poller(waker);
+            (poller, races.has_rival(self, poller))
+        });
+        let mut probes = self.probes.lock().unwrap_or_else(PoisonError::into_inner);
+        let ticket = if poller == Poller::Probe { &mut *probes } else { ticket };
+        if must_queue && !ticket.is_released(self.place, waker) {
+            return false;
+        }
+        *ticket = Ticket::default();
+        RACES.with_borrow_mut(|races| races.note_seen(self, poller));
+        true
     }
 }
 
 impl Drop for End {
     fn drop(&mut self) {
-        let _wakers = RACES.try_with(|races| {
+        let was_refused = self.probes.get_mut().is_ok_and(|it| it.0.is_some());
+        _ = RACES.try_with(|races| {
             let mut races = races.borrow_mut();
-            races.unseen(self.kind).remove(&self.place);
-            let (Moment { round, .. }, wakers) = races.giving_way.remove(&self.place)?;
             // A loop that makes such a timer for each pass would otherwise never see one fire.
-            races.starved_in = (self.kind == Kind::ZeroTimer).then_some(round);
-            Some(wakers)
+            races.has_starved_a_timer |= was_refused && self.kind == Kind::ZeroTimer;
+            let Rivals { held, unseen, .. } = races.rivals(self.kind);
+            held.remove(&self.place);
+            unseen.remove(&self.place);
+        });
+    }
+}
+
+impl Ticket {
+    /// Queues its future, unless that has been released.
+    fn is_released(&mut self, place: u64, waker: &Waker) -> bool {
+        let waker = waker.clone();
+        RACES.with_borrow_mut(|races| races.queue_up(self, place, waker)).0
+    }
+
+    /// Whether a read may go on. It comes after every end that a future waits in the queue for.
+    pub(crate) fn lets_read(&mut self, waker: &Waker) -> bool {
+        let must_queue = RACES.with_borrow(|races| {
+            let mut waiting = races.released.iter().chain(races.queue.keys().next());
+            races.poller(waker) != Poller::Probe && waiting.any(|key| key.0 < READ_PLACE)
+        });
+        !must_queue || self.is_released(READ_PLACE, waker)
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let Some(Waiter { key, .. }) = self.0.as_deref() else { return };
+        let _waker = RACES.try_with(|races| {
+            let mut races = races.borrow_mut();
+            races.released.take_if(|it| it == key);
+            races.queue.remove(key)
         });
     }
 }
 
 impl Races {
-    fn unseen(&mut self, kind: Kind) -> &mut BTreeSet<u64> {
-        if kind == Kind::Task { &mut self.unseen_tasks } else { &mut self.unseen_timers }
+    fn rivals(&mut self, kind: Kind) -> &mut Rivals {
+        if kind == Kind::Task { &mut self.tasks } else { &mut self.timers }
     }
 
-    fn look_at(&mut self, &End { place, kind }: &End, waker: Waker) -> (bool, Vec<Waker>) {
-        if !self.unseen(kind).contains(&place) {
-            return (true, Vec::new());
+    fn poller(&self, waker: &Waker) -> Poller {
+        match waker.data().addr() {
+            0 => Poller::Probe,
+            address if address == self.executor => Poller::Executor,
+            _ => Poller::Combinator,
         }
-        let has_earlier = |unseen: &BTreeSet<u64>| unseen.first().is_some_and(|&it| it < place);
-        let may_have_rival = has_earlier(&self.unseen_timers)
-            || kind != Kind::Task && has_earlier(&self.unseen_tasks);
-        let is_starved = kind == Kind::ZeroTimer && self.starved_in == Some(self.round);
-        let mut to_wake = Vec::new();
-        if may_have_rival && !is_starved && !self.is_let_through(place) {
-            let (before, wakers) = self.giving_way.remove(&place).unzip();
-            let mut wakers = wakers.unwrap_or_default();
-            if !wakers.last().is_some_and(|it| it.will_wake(&waker)) {
-                wakers.push(waker);
-            }
-            let now = Moment { round: self.round, turn: self.turn };
-            self.giving_way.insert(place, (now, wakers));
-            // A loop of `now_or_never` never ends its turn, so to be polled twice in one counts as that.
-            if before == Some(now) {
-                to_wake = self.let_earliest_through();
-            }
-            if !self.is_let_through(place) {
-                return (false, to_wake);
-            }
+    }
+
+    /// Whether an earlier end may be in a race with this one. Two tasks are not ordered.
+    fn has_rival(&self, end: &End, poller: Poller) -> bool {
+        let has_earlier = |rivals: &Rivals| match poller {
+            // A probe asks whether there is an end, and gets no second chance.
+            Poller::Probe => rivals.unseen.first().is_some_and(|&it| it < end.place),
+            _ => rivals
+                .held
+                .first()
+                .into_iter()
+                .chain(&rivals.first_passed_on)
+                .any(|&it| it < end.place),
+        };
+        let is_starved =
+            poller == Poller::Probe && end.kind == Kind::ZeroTimer && self.has_starved_a_timer;
+        !is_starved
+            && (has_earlier(&self.timers) || end.kind != Kind::Task && has_earlier(&self.tasks))
+    }
+
+    fn note_seen(&mut self, end: &End, poller: Poller) {
+        self.win_count += u64::from(self.released.take().is_some() || !self.queue.is_empty());
+        self.has_starved_a_timer = false;
+        let Rivals { unseen, first_passed_on, .. } = self.rivals(end.kind);
+        unseen.remove(&end.place);
+        if poller == Poller::Combinator {
+            *first_passed_on = Some(end.place.min(first_passed_on.unwrap_or(end.place)));
         }
-        self.unseen(kind).remove(&place);
-        to_wake.extend(self.giving_way.remove(&place).into_iter().flat_map(|it| it.1));
-        (self.round, self.let_through) = (self.round + 1, None);
-        (true, to_wake)
     }
 
-    /// An earlier end that has come to give way meanwhile may be its rival, and goes first.
-    fn is_let_through(&self, place: u64) -> bool {
-        self.let_through == Some(place) && self.giving_way.range(..place).next().is_none()
+    /// Returns whether the future has been released, and otherwise leaves it in the queue.
+    fn queue_up(&mut self, ticket: &mut Ticket, place: u64, waker: Waker) -> (bool, Aftermath) {
+        let mut after = Aftermath::default();
+        let waiter = match &mut ticket.0 {
+            Some(waiter) if self.released == Some(waiter.key) => {
+                after.to_drop = Some(waker);
+                return (true, after);
+            }
+            Some(waiter) => {
+                waiter.vain_polls = self.count_vain_polls(waiter, self.poller(&waker));
+                waiter
+            }
+            None => {
+                self.arrival_count += 1;
+                let key = (place, self.arrival_count);
+                let waiter = Waiter { key, vain_polls: 0, turn: 0, win_count: 0, release_count: 0 };
+                ticket.0.insert(Box::new(waiter))
+            }
+        };
+        after.to_drop = self.queue.insert(waiter.key, waker);
+        // Whoever is released has until this future's next poll to come back.
+        let may_release = self.released.is_none() || waiter.release_count == self.release_count;
+        if waiter.vain_polls >= PATIENCE * POLLS_THROUGH_A_COMBINATOR && may_release {
+            after.to_wake = self.release_first();
+        }
+        (waiter.turn, waiter.win_count, waiter.release_count) =
+            (self.turn, self.win_count, self.release_count);
+        (self.released == Some(waiter.key), after)
     }
 
-    fn let_earliest_through(&mut self) -> Vec<Waker> {
-        self.turn += 1;
-        let earliest = self.giving_way.pop_first();
-        self.let_through = earliest.as_ref().filter(|it| it.1.0.round == self.round).map(|it| it.0);
-        earliest.map(|(_, (_, wakers))| wakers).unwrap_or_default()
+    /// What [`Waiter::vain_polls`] becomes with another poll.
+    fn count_vain_polls(&self, waiter: &Waiter, poller: Poller) -> u32 {
+        if waiter.win_count != self.win_count {
+            // It may have lost a race, and be in another now.
+            return 0;
+        }
+        let has_missed_its_release = !self.queue.contains_key(&waiter.key);
+        waiter.vain_polls.saturating_add(match poller {
+            _ if has_missed_its_release => POLLS_THROUGH_A_COMBINATOR,
+            _ if waiter.turn != self.turn => 0,
+            Poller::Combinator => 1,
+            Poller::Executor | Poller::Probe => POLLS_THROUGH_A_COMBINATOR,
+        })
+    }
+
+    fn release_first(&mut self) -> Option<Waker> {
+        let (key, waker) = self.queue.pop_first().unzip();
+        (self.released, self.release_count) = (key, self.release_count + 1);
+        waker
     }
 }
 
-/// Call this after each poll of the task's future. Wakes the earliest future that has given way, and says
-/// whether there was one.
-pub(crate) fn end_turn() -> bool {
-    let wakers = RACES.with_borrow_mut(Races::let_earliest_through);
-    let has_woken = !wakers.is_empty();
-    wakers.into_iter().for_each(Waker::wake);
-    has_woken
+/// Call this before each poll of the task's future, with that future's waker.
+pub(crate) fn begin_turn(waker: &Waker) {
+    RACES.with_borrow_mut(|races| {
+        (races.turn, races.executor) = (races.turn + 1, waker.data().addr())
+    });
+}
+
+/// Releases and wakes the first future in the queue, in place of any that has yet to come back. Says whether
+/// there was one.
+pub(crate) fn release_first() -> bool {
+    RACES.with_borrow_mut(Races::release_first).map(Waker::wake).is_some()
+}
+
+/// Takes back the latest release.
+pub(crate) fn revoke_release() {
+    RACES.with_borrow_mut(|races| (races.released, races.win_count) = (None, races.win_count + 1));
 }
 
 /// Whether the task has heard of a task's end that it has yet to look at.
 pub(crate) fn has_unseen_tasks() -> bool {
-    RACES.with_borrow(|races| !races.unseen_tasks.is_empty())
+    RACES.with_borrow(|races| !races.tasks.unseen.is_empty())
 }

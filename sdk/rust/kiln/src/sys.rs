@@ -41,6 +41,11 @@ mod bindings {
 
     #[cfg(target_family = "wasm")]
     export!(Module);
+
+    /// Tells this SDK from earlier ones, whose races `sandbox/guest/old_races.rs` must watch.
+    #[cfg(target_family = "wasm")]
+    #[unsafe(link_section = "kiln.ordered-races")]
+    static ORDERED_RACES: [u8; 1] = [1];
 }
 
 pub use bindings::kiln::task::host::*;

@@ -13,7 +13,7 @@ use serde::{
 
 use crate::{
     Call, Error, Result,
-    executor::{self, JoinState},
+    executor::{self, JoinState, Joiner},
     payload, sys,
 };
 
@@ -54,14 +54,13 @@ impl<T: DeserializeOwned> IntoFuture for Call<T> {
 /// leaves the task running until its parent ends.
 pub struct Task<T> {
     join: Result<Arc<JoinState>, Box<Error>>,
-    /// The index of this clone's waker in the list of those that wait for the task.
-    waker_index: Option<usize>,
+    joiner: Joiner,
     returns: PhantomData<fn() -> T>,
 }
 
 impl<T> Task<T> {
     fn new(join: Result<Arc<JoinState>>) -> Self {
-        Self { join: join.map_err(Box::new), waker_index: None, returns: PhantomData }
+        Self { join: join.map_err(Box::new), joiner: Joiner::default(), returns: PhantomData }
     }
 
     /// Cancels the task and its descendants, and returns once none of them can start.
@@ -77,9 +76,9 @@ impl<T: DeserializeOwned> Future for Task<T> {
     type Output = Result<T>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<Result<T>> {
-        let Self { join, waker_index, .. } = self.get_mut();
+        let Self { join, joiner, .. } = self.get_mut();
         let join = join.as_ref().map_err(|refusal| Error::clone(refusal))?;
-        let result = match std::task::ready!(join.poll(context.waker(), waker_index)) {
+        let result = match std::task::ready!(join.poll(context.waker(), joiner)) {
             Ok(payload) => payload::decode(payload).map_err(|error| error.context("its result")),
             Err(failure) => Err(Error::failed(failure.clone())),
         };
@@ -89,7 +88,7 @@ impl<T: DeserializeOwned> Future for Task<T> {
 
 impl<T> Clone for Task<T> {
     fn clone(&self) -> Self {
-        Self { join: self.join.clone(), waker_index: None, returns: PhantomData }
+        Self { join: self.join.clone(), joiner: Joiner::default(), returns: PhantomData }
     }
 }
 

@@ -3,10 +3,9 @@
 //! In a task that has `spawn` or `join`, the cluster's log records timers and clock readings, so
 //! that a restart can replay them:
 //!
-//! - A timer takes two commits, so it is a few milliseconds late. Time for which all of a shard's
-//!   replicas are down is not counted.
-//! - Each timer that fires counts as 96 bytes against its job's limit, and each reading as about
-//!   5.
+//! - A task hears of a timer a commit after it is due, which takes a few milliseconds. Time for which
+//!   all of a shard's replicas are down is not counted.
+//! - Each timer and each reading counts as about 5 bytes against its job's limit.
 //! - After 4,096 readings, a clock that is read in a tight loop moves in ticks. They grow from 1
 //!   µs to 50 ms over 20 minutes of that.
 //! - After a [`sleep`], the task checks whether those that it joins have ended, and may have to
@@ -24,7 +23,7 @@ use std::{
 
 use crate::{
     executor,
-    races::{self, End, Kind},
+    races::{self, End, Kind, Ticket},
     sys,
 };
 
@@ -41,8 +40,7 @@ pub fn processor() -> Duration {
 /// Blocks the whole task and keeps its slot, as if it were computing.
 pub fn sleep(duration: Duration) {
     sys::sleep(nanoseconds(duration));
-    // A loop that polls a stream of tasks may never return to the executor.
-    executor::catch_up();
+    executor::after_sleep();
 }
 
 /// A future that is ready after `duration`. A task that awaits it gives its slot up.
@@ -54,7 +52,7 @@ pub fn timer(duration: Duration) -> Timer {
         // The host refuses this if the task lacks the capability.
         sys::sleep(0);
         executor::hear_all();
-        return Timer(State::Fired(End::heard(Kind::ZeroTimer)));
+        return Timer(State::Fired(End::heard(Kind::ZeroTimer), Ticket::default()));
     }
     Timer(State::Running { id: executor::start_timer(nanoseconds(duration)), polled_after: None })
 }
@@ -73,7 +71,7 @@ enum State {
         id: sys::TaskId,
         polled_after: Option<u64>,
     },
-    Fired(End),
+    Fired(End, Ticket),
 }
 
 impl Future for Timer {
@@ -92,10 +90,12 @@ impl Future for Timer {
             }
             *polled_after = Some(executor::asked_count());
             if let Some(end) = end {
-                self.0 = State::Fired(end);
+                self.0 = State::Fired(end, Ticket::default());
             }
         }
-        if matches!(&self.0, State::Fired(end) if end.may_be_seen(context.waker())) {
+        if let State::Fired(end, ticket) = &mut self.0
+            && end.may_be_seen(ticket, context.waker())
+        {
             sys::forbid_reuse();
             return Poll::Ready(());
         }

@@ -5,7 +5,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{Either, select},
+    stream::FuturesUnordered,
+};
 
 /// In the test host, tasks share their statics.
 static MAY_END: AtomicBool = AtomicBool::new(false);
@@ -31,4 +35,36 @@ fn a_stream_that_is_polled_in_a_loop_that_only_computes_sees_a_child_end() {
         has_ended
     });
     assert!(has_ended, "the stream never saw it end");
+}
+
+#[kiln::task]
+async fn nothing() {}
+
+#[test]
+#[should_panic = "the late task won"]
+fn a_shared_task_that_was_late_loses_a_race_that_begins_after_it_has_been_joined() {
+    let has_task_won = kiln::testing::run(async {
+        let timer = kiln::time::timer(Duration::ZERO);
+        let late = kiln::spawn(nothing()).map(drop).shared();
+        late.clone().await;
+        matches!(select(late, timer).await, Either::Left(_))
+    });
+    assert!(!has_task_won, "the late task won");
+}
+
+#[derive(PartialEq, serde::Serialize, serde::Deserialize)]
+#[serde(tag = "kind")]
+enum Settings {
+    Cook { level: Option<u32> },
+}
+
+#[kiln::task]
+async fn cook(_settings: Settings) {}
+
+#[test]
+#[should_panic = "it ran with the default"]
+fn a_misspelt_field_of_a_tagged_argument_is_refused() {
+    let args = (serde_json::json!({"kind": "Cook", "levle": 3}),);
+    let outcome = kiln::testing::run(async { kiln::Call::<()>::named("cook", &args).await });
+    assert!(outcome.is_err(), "it ran with the default");
 }
