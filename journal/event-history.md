@@ -41,6 +41,8 @@ These were weighed by reasoning, and only the last was built.
 
 ## Races in a guest
 
+Format 14 replaced [the ledger's timers](timers-are-times.md) and [the rule below](races-in-a-guest.md).
+
 The log's order is not enough by itself. `select` takes the first future that it finds ready, and a parent that was away finds them all ready. So the host reports a timer's end
 alone, and a wait with no timeout reports one end. That settles a race that was begun before the ends came, in any language. For one that is begun later, the Rust SDK has a future
 stay pending for one turn while an earlier end of the other sort is unseen (`sdk/races.rs`). Two tasks that have both ended still go by the order of polling, since to order those

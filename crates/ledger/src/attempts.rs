@@ -1,6 +1,6 @@
 //! Starts attempts, applies their events, and ends them when they finish or their node is lost.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kiln_protocol::{
     Liveness,
@@ -18,7 +18,6 @@ use crate::{
     history::MAX_RECORDS,
     restarts::TaskRestarts,
     room::ATTEMPT_BYTES,
-    timers::Timer,
     tries::{Setback, explain_final_failure},
 };
 
@@ -109,9 +108,10 @@ impl Ledger {
         let is_suspicious = liveness == Liveness::Crashed && !member.info.is_transient;
         let mut most_crashes = None;
         for attempt in member.attempts.clone() {
+            let has_alarm = self.alarms.is_set(attempt.task);
             let Some(task) = self.task_mut(attempt.task) else { continue };
             // A parent that waits for its children or a timer is unlikely to be what killed the node.
-            let was_waiting = task.open_children > 0 || task.running_timers > 0;
+            let was_waiting = task.open_children > 0 || has_alarm;
             let was_running = !was_waiting && !task.is_standing_by(attempt.number);
             let counts = is_suspicious && was_running;
             task.crashes += u32::from(counts);
@@ -168,6 +168,9 @@ impl Ledger {
         if (1..MAX_RECORDS).contains(&(task.attempts as usize)) {
             self.room.take(&job.user, id.job, ATTEMPT_BYTES);
         }
+        if task.live().is_empty() {
+            self.alarms.clear(id);
+        }
         task.has_company = false;
         task.attempts += 1;
         let attempt = AttemptId { task: id, number: task.attempts };
@@ -211,14 +214,13 @@ impl Ledger {
     /// A command that is in the history changes nothing, but the attempt must hear what came of it.
     fn repeat(&mut self, attempt: AttemptId, action: &Action) {
         match action {
-            Action::Spawn(spawn) => self.reattach(attempt, spawn.child),
-            Action::StartTimer { commands, .. } => {
-                let of = self.jobs[&attempt.task.job].replayed_try(attempt.task);
-                let child = of.timer(commands.count);
-                if self.end_of(child).is_some() {
-                    self.effects.push(Effect::NotifyParent { child, node: self.node_of(attempt) });
+            Action::Spawn(spawn) => {
+                self.reattach(attempt, spawn.child);
+                if self.awaits_spawn(spawn.child) {
+                    self.fill_reservation(attempt, spawn);
                 }
             }
+            Action::Reserve { child, .. } => self.reattach(attempt, *child),
             _ => {}
         }
     }
@@ -236,13 +238,13 @@ impl Ledger {
                 self.record_command(attempt, commands);
                 self.cancel_child(attempt, child);
             }
-            Action::StartTimer { duration, commands } => {
-                self.record_command(attempt, commands);
-                self.start_timer(attempt, duration);
+            Action::Reserve { child, entrypoint, commands } => {
+                self.reserve(attempt, child, entrypoint, commands)
             }
-            Action::StopTimer { timer, commands } => {
-                self.record_command(attempt, commands);
-                self.stop_timer(attempt.task, timer);
+            Action::SetAlarm(time) => {
+                // A task has only one.
+                self.fence_twin_of(attempt);
+                self.set_alarm(attempt.task, time);
             }
             Action::Record(markers) => self.record_markers(attempt, markers),
             Action::Diverge => unreachable!("a divergence is never new"),
@@ -257,14 +259,14 @@ impl Ledger {
                     Arc::make_mut(job).returned = Some(attempt.number);
                 }
             }
-            Action::Park { open_children, others } => {
+            Action::Park { open_children, others, deadline } => {
                 // A parent that ticks comes straight back. That counts as being put out, so that it goes behind
                 // its children in the queue, or many such parents would keep those from ever starting.
-                match self.task(attempt.task).is_some_and(|it| it.running_timers > 0) {
+                match deadline.is_some() {
                     true => self.note_restart(attempt, TaskRestarts::note_put_out),
                     false => self.note_restart(attempt, TaskRestarts::note_parked),
                 }
-                self.park(attempt, open_children, others);
+                self.park(attempt, open_children, others, deadline);
             }
             Action::Evict { memory_bytes } => {
                 self.note_restart(attempt, |it| it.note_evicted(memory_bytes));
@@ -360,19 +362,22 @@ impl Ledger {
 
     /// Ends a parent's attempt without queueing its task, until a task or a timer that it waits for
     /// ends. If one has ended already and the attempt had not heard, the task is queued at once.
-    fn park(&mut self, attempt: AttemptId, open_children: u32, others: Vec<TaskId>) {
+    fn park(
+        &mut self,
+        attempt: AttemptId,
+        open_children: u32,
+        others: Vec<TaskId>,
+        deadline: Option<Duration>,
+    ) {
         let Some(task) = self.task(attempt.task) else { return };
         let is_open = |id: &TaskId| self.task(*id).filter(|task| task.outcome().is_none());
-        let children = task.children.iter().filter_map(is_open);
+        // A reserved child would never end without its parent, so it does not count as open.
+        let children = task.children.iter().filter_map(is_open).filter(|it| !it.is_reserved);
         let open = children.filter(|child| child.spawned_by == attempt.number).count();
-        let timers = &self.jobs[&attempt.task.job].timers;
-        let (own_timers, others): (Vec<_>, Vec<_>) = others
-            .into_iter()
-            .partition(|it| matches!(timers.get(it), Some(Timer::Running { .. })));
         let has_missed_an_end =
             open != open_children as usize || others.iter().any(|other| is_open(other).is_none());
-        if has_missed_an_end || open + own_timers.len() + others.len() == 0 || task.live().len() > 1
-        {
+        let awaits_nothing = open == 0 && others.is_empty() && deadline.is_none();
+        if has_missed_an_end || awaits_nothing || task.live().len() > 1 {
             return self.requeue(attempt, AttemptExit::Retired);
         }
         self.drop_attempt(attempt, AttemptExit::Retired);
@@ -380,6 +385,10 @@ impl Ledger {
         job.tasks[&attempt.task].state = TaskState::Parked;
         for other in others {
             job.parked_on.entry(other).or_default().insert(attempt.task);
+        }
+        match deadline {
+            Some(time) => self.set_alarm(attempt.task, time),
+            None => self.alarms.clear(attempt.task),
         }
     }
 

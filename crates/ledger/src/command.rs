@@ -138,7 +138,9 @@ pub enum Effect {
     Reprioritized(JobId),
     /// The task has its outcome.
     Ended(TaskId),
-    /// The child or timer has ended, and its parent's attempt on `node` must be told, with `Order::Ended`.
+    /// The alarm of an attempt on this node has rung, so the node must be told the time, with `Order::Clock`.
+    Alarm(NodeRef),
+    /// The child has ended, and its parent's attempt on `node` must be told, with `Order::Ended`.
     /// A recomputation's child may still be open, and the node must then be told once it ends.
     NotifyParent { child: TaskId, node: NodeRef },
 }

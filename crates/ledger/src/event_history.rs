@@ -3,37 +3,32 @@
 //! A node can lose a parent at any moment, and Kiln saves no guest's memory. So the next attempt runs the
 //! guest from its start, and *replays* the history, which has three parts:
 //!
-//! - The ends of the tasks and timers that it awaited. Each has a number, which is its place in the log.
-//! - Its *markers*, which say how far down that order each wait reached, and what each clock read. The
-//!   ledger does not look inside them: see `worker/history/`.
-//! - A count and a running hash of its *commands*: its spawns and cancels, and its timers' starts and stops.
+//! - The ends of the tasks that it awaited. Each has a number, which is its place in the log, and a time.
+//! - Its *markers*, which say how far down that order each wait reached, what each clock read, and when each
+//!   timer began. The ledger does not look inside them: see `worker/history/`.
+//! - A count and a running hash of its *commands*: its spawns and cancels.
 //!
 //! A guest is a function of the first two, so a replay makes the same commands, and those change nothing.
 //! If it makes others it has *diverged*, and `tries.rs` begins a new try.
 //!
-//! Markers and timers count as their job's bytes, and have no limit of their own.
+//! Markers count as their job's bytes, and have no limit of their own.
 
-use std::{
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kiln_protocol::{
-    events::{Action, ClockAnchor, Commands, Markers},
+    events::{Action, ClockAnchor, Commands, Markers, Spawn},
     session::Replay,
 };
 use kiln_types::{AttemptId, Outcome, TaskId, TryId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger, Task, timers::Timer};
+use crate::{Job, Ledger, Task};
 
 /// What a try's markers take of the ledger, besides their own bytes.
 const RECORDED_BYTES: u64 = 64;
 /// The most markers that one message to a node carries.
 const PAGE_BYTES: usize = if cfg!(test) { 16 } else { 256 << 10 };
-
-static FIRED: LazyLock<Outcome> = LazyLock::new(|| Outcome::Succeeded(Arc::default()));
 
 /// The markers of one try.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,14 +37,14 @@ pub(crate) struct Recorded {
     clock: ClockAnchor,
 }
 
-/// The end of a task or of a timer, as a parent hears of it.
+/// The end of a task, as a parent hears of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct End<'a> {
     /// Its place among its job's ends, from 1.
     pub number: u64,
-    /// The shard's clock at the latest entry, which is no earlier than the end.
+    /// The shard's clock at the entry that ended it.
     pub clock: Duration,
-    /// A timer succeeds, with no value.
+    /// How it ended.
     pub outcome: &'a Outcome,
     /// See [`Task::is_tainted`].
     pub is_tainted: bool,
@@ -78,7 +73,7 @@ impl Job {
     pub(crate) fn replayed_try(&self, id: TaskId) -> TryId {
         let task = &self.tasks[&id];
         let original = task.recomputes.as_ref().filter(|_| task.try_number == 0).map(|it| it.task);
-        let owner = original.filter(|it| self.tasks[it].commands.count > 0).unwrap_or(id);
+        let owner = original.filter(|&it| self.has_recorded(it)).unwrap_or(id);
         self.tasks[&owner].present_try(owner)
     }
 
@@ -105,8 +100,11 @@ impl Job {
 
     /// Whether an attempt that started now would have anything to replay.
     pub(crate) fn has_history(&self, id: TaskId) -> bool {
-        let owner = self.replayed_try(id).task;
-        self.tasks[&owner].commands.count > 0 || self.markers.contains_key(&owner)
+        self.has_recorded(self.replayed_try(id).task)
+    }
+
+    fn has_recorded(&self, id: TaskId) -> bool {
+        self.tasks[&id].commands.count > 0 || self.markers.contains_key(&id)
     }
 
     /// Gives the next place among the job's ends.
@@ -127,16 +125,15 @@ impl Job {
             Some(_) => Novelty::Divergent,
         };
         match action {
-            Action::Spawn(spawn) => {
-                match (of_command(spawn.commands), self.tasks.get(&spawn.child)) {
+            Action::Spawn(Spawn { child, commands, .. })
+            | Action::Reserve { child, commands, .. } => {
+                match (of_command(*commands), self.tasks.get(child)) {
                     (Novelty::New, None) => Novelty::New,
                     (Novelty::Repeated, Some(it)) if it.parent == Some(owner) => Novelty::Repeated,
                     _ => Novelty::Divergent,
                 }
             }
-            Action::Cancel { commands, .. }
-            | Action::StartTimer { commands, .. }
-            | Action::StopTimer { commands, .. } => of_command(*commands),
+            Action::Cancel { commands, .. } => of_command(*commands),
             Action::Record(markers) => {
                 let len_bytes = self.markers.get(&id).map_or(0, |it| it.bytes.len() as u64);
                 match markers.offset {
@@ -156,20 +153,11 @@ impl Job {
 }
 
 impl Ledger {
-    /// How a task or a timer has ended, if it has.
+    /// How a task has ended, if it has.
     pub fn end_of(&self, id: TaskId) -> Option<End<'_>> {
-        let (job, clock) = (self.job(id.job)?, self.clock);
-        match job.tasks.get(&id) {
-            Some(task @ &Task { end_number: number, is_tainted, .. }) => {
-                Some(End { number, clock, outcome: task.outcome()?, is_tainted })
-            }
-            None => match *job.timers.get(&id)? {
-                Timer::Fired { number, .. } => {
-                    Some(End { number, clock, outcome: &FIRED, is_tainted: false })
-                }
-                Timer::Running { .. } => None,
-            },
-        }
+        let task @ &Task { end_number: number, end_clock_ns, is_tainted, .. } = self.task(id)?;
+        let clock = Duration::from_nanos(end_clock_ns);
+        Some(End { number, clock, outcome: task.outcome()?, is_tainted })
     }
 
     /// Adds a command to the history. Only one live attempt can have a history, so this fences its twin.
@@ -187,7 +175,7 @@ impl Ledger {
         let clock = markers.clock.and(ClockAnchor::at(markers.clock.reached, self.clock));
         let (id, job) = (attempt.task, self.live_job_mut(attempt.task.job));
         let overhead_bytes = if job.markers.contains_key(&id) { 0 } else { RECORDED_BYTES };
-        if self.charge_history(id, overhead_bytes + markers.bytes.len() as u64) {
+        if self.charge_within_job_limit(id, overhead_bytes + markers.bytes.len() as u64) {
             let first = || Arc::new(Recorded { bytes: Vec::new(), clock });
             let recorded =
                 Arc::make_mut(self.live_job_mut(id.job).markers.entry(id).or_insert_with(first));
@@ -199,7 +187,6 @@ impl Ledger {
 
     /// Drops the history of a try that nothing will replay.
     pub(crate) fn drop_history(&mut self, id: TaskId) {
-        self.drop_timers(id, |_| true);
         let job = self.live_job_mut(id.job);
         job.tasks[&id].commands = Commands::default();
         if let Some(recorded) = job.markers.remove(&id) {
@@ -210,15 +197,12 @@ impl Ledger {
     /// Call this as a task ends. While its job lives, a recomputation may replay a try that succeeded.
     pub(crate) fn close_history(&mut self, id: TaskId, outcome: &Outcome) {
         self.live_job_mut(id.job).attempt_writers.remove(&id);
+        self.alarms.clear(id);
         if id.is_root() {
-            let job = self.live_job_mut(id.job);
-            let owners = job.markers.keys().copied().chain(job.timers.values().map(Timer::owner));
-            std::collections::BTreeSet::from_iter(owners)
-                .into_iter()
-                .for_each(|it| self.drop_history(it));
-        } else if matches!(outcome, Outcome::Succeeded(_)) {
-            self.drop_timers(id, |it| matches!(it, Timer::Running { .. }));
-        } else {
+            for owner in Vec::from_iter(self.jobs[&id.job].markers.keys().copied()) {
+                self.drop_history(owner);
+            }
+        } else if !matches!(outcome, Outcome::Succeeded(_)) {
             self.drop_history(id);
         }
     }

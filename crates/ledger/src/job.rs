@@ -21,7 +21,6 @@ use crate::{
     open_jobs::EndOrder,
     recompute::{AttemptWriters, Writer},
     restarts::{TaskRestarts, Weight},
-    timers::Timer,
     upgrade::Inherited,
 };
 
@@ -73,16 +72,13 @@ pub struct Job {
     /// The markers of each task's present try, if it has recorded any.
     #[serde(default)]
     pub(crate) markers: BTreeMap<TaskId, Arc<Recorded>>,
-    /// The timers that are running, and those that have fired and that a replay would hear of.
-    #[serde(default, deserialize_with = "kiln_types::decode_map")]
-    pub(crate) timers: imbl::OrdMap<TaskId, Timer>,
-    /// How many of its tasks and timers have ended.
+    /// How many ends of its tasks it has numbered.
     #[serde(default)]
     pub(crate) end_count: u64,
     /// It is empty unless the job is open and live.
     #[serde(default, deserialize_with = "kiln_types::decode_map")]
     pub(crate) end_order: EndOrder,
-    /// The total size of the job's specs, results, logs, staged names, markers and timers.
+    /// The total size of the job's specs, results, logs, staged names and markers.
     pub(crate) size_bytes: u64,
     /// What counts against the job's limits: all its tasks but those of abandoned tries.
     pub(crate) wanted: Weight,
@@ -143,17 +139,24 @@ pub struct Task {
     /// How many of its first `children` belong to those tries.
     #[serde(default)]
     pub(crate) abandoned_children: u32,
+    /// Stands for the tries that its ancestors were in when it was spawned. See [`Job::salt_of`].
+    #[serde(default)]
+    pub(crate) salt: u32,
     /// The commands that its present try has made.
     #[serde(default)]
     pub(crate) commands: Commands,
+    /// Whether its spec only stands in for one whose arguments had yet to be stored. See `reservations.rs`.
     #[serde(default)]
-    pub(crate) running_timers: u32,
+    pub(crate) is_reserved: bool,
     /// Whether a client has cancelled a task below it.
     #[serde(default)]
     pub(crate) has_cancelled_step: bool,
-    /// Its place among the ends of its job's tasks and timers, once it has ended.
+    /// Its place among the ends of its job's tasks, once it has ended.
     #[serde(default)]
     pub(crate) end_number: u64,
+    /// What the shard's clock said then.
+    #[serde(default)]
+    pub(crate) end_clock_ns: u64,
     pub(crate) restarts: TaskRestarts,
     /// Attempts that failed and were retried.
     pub(crate) failures: u32,
@@ -220,10 +223,12 @@ impl Task {
             try_number: 0,
             unplanned_tries: 0,
             abandoned_children: 0,
+            salt: 0,
             commands: Commands::default(),
-            running_timers: 0,
+            is_reserved: false,
             has_cancelled_step: false,
             end_number: 0,
+            end_clock_ns: 0,
             restarts: TaskRestarts::default(),
             failures: 0,
             crashes: 0,
@@ -326,7 +331,6 @@ impl Job {
             attempt_writers: BTreeMap::new(),
             fresh_starts: FreshStarts::default(),
             markers: BTreeMap::new(),
-            timers: imbl::OrdMap::new(),
             end_order: EndOrder::new(),
             inherited: Inherited::default(),
             ..*self

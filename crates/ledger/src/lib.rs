@@ -4,6 +4,7 @@
 //! Two rules make the rest simple. A task that has ended never changes again. And every command is
 //! safe to apply twice, so whoever is unsure just sends it again.
 
+mod alarms;
 mod attempts;
 mod command;
 mod compiler_deaths;
@@ -17,6 +18,7 @@ mod privacy;
 mod quota;
 mod recompute;
 mod rerun;
+mod reservations;
 mod restarts;
 mod retention;
 mod room;
@@ -24,7 +26,6 @@ mod roster;
 mod seats;
 mod sweep;
 mod task_table;
-mod timers;
 mod tree;
 mod tries;
 mod upgrade;
@@ -81,9 +82,11 @@ pub struct Ledger {
     /// The shard's clock at the latest entry. It counts only time that leaders have measured.
     #[serde(default)]
     clock: Duration,
-    /// The timers that are running, by when they fire on that clock.
+    /// The roots of the jobs that have deadlines, by when they fail on that clock.
     #[serde(default)]
     deadlines: BTreeSet<(Duration, TaskId)>,
+    #[serde(default)]
+    alarms: alarms::Alarms,
     #[serde(default)]
     seats: Seats,
     /// The effects of the command that is being applied. It is empty between commands.

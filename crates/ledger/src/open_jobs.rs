@@ -1,7 +1,7 @@
 //! Jobs whose root is a client, such as a `kiln ninja` that owns its build's graph.
 //!
-//! The root stays parked from its submit to its end, so no node is ever asked to run it. It has one timer,
-//! which is its lease. Each report starts that timer again, and the job fails if it fires. So a client
+//! The root stays parked from its submit to its end, so no node is ever asked to run it. Its alarm
+//! is its lease. Each report sets that again, and the job fails if it rings. So a client
 //! that is killed leaves nothing running for long. `protocol/open_jobs.rs` has the calls.
 
 use std::sync::Arc;
@@ -88,13 +88,12 @@ impl Ledger {
         self.renew_lease(id);
     }
 
-    fn renew_lease(&mut self, id: JobId) {
-        self.drop_timers(id.root(), |_| true);
+    pub(crate) fn renew_lease(&mut self, id: JobId) {
         let lease = self.live_job_mut(id).tasks[0].spec.options.limits.time;
-        self.start_timer(client_of(id), lease);
+        self.alarms.set(id.root(), self.clock.saturating_add(lease));
     }
 
-    /// Call this when an open job's timer has fired.
+    /// Call this when an open job's alarm has rung.
     pub(crate) fn fail_for_lease(&mut self, id: JobId) {
         let lease_s = self.live_job_mut(id).tasks[0].spec.options.limits.time.as_secs_f64();
         let message =

@@ -39,6 +39,11 @@ impl Submission {
                 reason: "this task ran on its client; run that again".into(),
             }));
         }
+        if old.tasks[&id].is_reserved {
+            return Some(Err(Refusal::BadModule {
+                reason: "this task's arguments have not been stored; run its parent again".into(),
+            }));
+        }
         let (mut stand_ins, mut size_bytes) = (Vec::new(), 0);
         // These occurrences are past any that the root's own children could have.
         for (handle, occurrence) in spec.args.tasks.iter_mut().zip((0..=u32::MAX).rev()) {

@@ -56,7 +56,7 @@ impl TaskRestarts {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Weight {
     pub(crate) tasks: u64,
-    /// Their specs, results, logs, staged names, markers and timers.
+    /// Their specs, results, logs, staged names and markers.
     pub(crate) size_bytes: u64,
     /// Their staged names alone.
     pub(crate) staged_bytes: u64,

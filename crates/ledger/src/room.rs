@@ -21,7 +21,7 @@ use kiln_protocol::{Liveness, events::Action};
 use kiln_types::{Failure, JobId, Object, Refusal, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Effect, Ledger, TaskState, timers::TIMER_BYTES};
+use crate::{Effect, Ledger, TaskState};
 
 /// About what a task takes in a snapshot with one attempt, besides its spec and outcome.
 pub(crate) const TASK_BYTES: u64 = 384;
@@ -282,7 +282,7 @@ impl Ledger {
     pub(crate) fn growth_bytes(action: &Action) -> Option<u64> {
         match action {
             Action::Spawn(spawn) => Some(TASK_BYTES + spawn.spec.size_bytes() as u64),
-            Action::StartTimer { .. } => Some(TIMER_BYTES),
+            Action::Reserve { .. } => Some(TASK_BYTES),
             Action::Record(markers) => Some(markers.bytes.len() as u64),
             Action::Finish(report) => Some(
                 (report.size_bytes() + report.log.as_ref().map_or(0, Object::size_bytes)) as u64,

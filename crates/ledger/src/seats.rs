@@ -206,7 +206,9 @@ impl Ledger {
             }
             match may_run {
                 _ if claim.must_wait() => {}
-                Some((attempt, node)) => _ = self.seats.stopping.insert(attempt, (claim.limit, node)),
+                Some((attempt, node)) => {
+                    _ = self.seats.stopping.insert(attempt, (claim.limit, node))
+                }
                 None if is_kept => {}
                 None => self.seats.give_back(&claim.limit),
             }

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kiln_protocol::{Counts, events::Spawn};
+use kiln_protocol::{
+    Counts,
+    events::{Commands, Spawn},
+};
 use kiln_types::{
     AttemptId, Cap, Failure, Home, JobId, Outcome, Payload, Priority, Publication, Refusal, Rules,
     TaskId,
@@ -65,7 +68,6 @@ impl Ledger {
             attempt_writers: BTreeMap::new(),
             fresh_starts: Default::default(),
             markers: BTreeMap::new(),
-            timers: Default::default(),
             end_count: 0,
             end_order: Default::default(),
             wanted: Default::default(),
@@ -90,11 +92,24 @@ impl Ledger {
 
     /// Adds a child to the attempt's task.
     pub(crate) fn spawn(&mut self, attempt: AttemptId, spawn: Spawn) {
-        if spawn.child.job == attempt.task.job {
-            self.record_command(attempt, spawn.commands);
-            self.effects.push(Effect::BecameParent { attempt, node: self.node_of(attempt) });
+        if self.note_spawn(attempt, spawn.child, spawn.commands) {
             self.add_child(attempt, spawn);
         }
+    }
+
+    /// Adds a spawn to the attempt's history. It returns false, and does nothing, if the child is another job's.
+    pub(crate) fn note_spawn(
+        &mut self,
+        attempt: AttemptId,
+        child: TaskId,
+        commands: Commands,
+    ) -> bool {
+        let is_own = child.job == attempt.task.job;
+        if is_own {
+            self.record_command(attempt, commands);
+            self.effects.push(Effect::BecameParent { attempt, node: self.node_of(attempt) });
+        }
+        is_own
     }
 
     /// Gives a live attempt a child that is in the history which it replays.
@@ -123,10 +138,15 @@ impl Ledger {
     pub(crate) fn add_child(&mut self, attempt: AttemptId, spawn: Spawn) {
         let (id, eligible) = (spawn.child, self.roster.check_eligible(&spawn.spec.options));
         if self.insert_child(attempt, spawn) {
-            match eligible {
-                Ok(()) => self.effects.push(Effect::Ready(id)),
-                Err(refusal) => self.accept(id, Failure::from(refusal).into(), Vec::new()),
-            }
+            self.queue_child(id, eligible);
+        }
+    }
+
+    /// Queues a new child, or fails it if no node could run it.
+    pub(crate) fn queue_child(&mut self, id: TaskId, eligible: Result<(), Refusal>) {
+        match eligible {
+            Ok(()) => self.effects.push(Effect::Ready(id)),
+            Err(refusal) => self.accept(id, Failure::from(refusal).into(), Vec::new()),
         }
     }
 
@@ -152,6 +172,7 @@ impl Ledger {
         }
         self.room.take(&job.user, id.job, TASK_BYTES + spec.size_bytes() as u64);
 
+        let salt = job.salt_for_child_of(attempt.task);
         let parent = &mut job.tasks[&attempt.task];
         job.counts.parents += u64::from(!parent.has_children());
         parent.waves += u32::from(parent.has_children() && parent.open_children == 0);
@@ -168,6 +189,7 @@ impl Ledger {
             stage: parent.stage.saturating_add(parent.waves),
             spawned_by: attempt.number,
             restarts,
+            salt,
             ..Task::new(spec)
         };
         let before = job.wanted;
@@ -193,8 +215,8 @@ impl Ledger {
         }
     }
 
-    /// Charges a task for markers or a timer. If there is no room, this fails the job and returns false.
-    pub(crate) fn charge_history(&mut self, id: TaskId, size_bytes: u64) -> bool {
+    /// Charges a task for markers or arguments. If there is no room, this fails the job and returns false.
+    pub(crate) fn charge_within_job_limit(&mut self, id: TaskId, size_bytes: u64) -> bool {
         let job = self.job(id.job).expect("the task has a live attempt");
         let max_bytes = max_job_bytes(job);
         if job.wanted.size_bytes + size_bytes <= max_bytes {
@@ -278,6 +300,7 @@ impl Ledger {
         let is_imposed = task.accepted.is_none() && !matches!(outcome, Outcome::Succeeded(_));
         task.is_tainted |= is_imposed || outcome.is_circumstantial();
         (task.state, task.end_number) = (TaskState::Ended(outcome), end_number);
+        task.end_clock_ns = self.clock.as_nanos() as u64;
         task.near = Vec::new();
         if task.accepted.is_some() {
             task.equivalent = None;

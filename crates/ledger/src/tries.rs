@@ -7,9 +7,9 @@
 //! Nothing can tell which of a new try's children is "the same step" as one of the last try's. So a task
 //! below which a client has cancelled a step gets no new try, since that could undo the cancel (promise 4).
 
-use kiln_types::{AttemptId, Failure, FailureKind, Outcome, TaskId};
+use kiln_types::{AttemptId, Failure, FailureKind, Outcome, Rules, TaskId};
 
-use crate::{Job, Ledger, attempts::AttemptExit};
+use crate::{Job, Ledger, Task, attempts::AttemptExit};
 
 /// How many new tries a task may have besides its `retries`.
 pub(crate) const MAX_UNPLANNED_TRIES: u8 = 32;
@@ -40,7 +40,31 @@ pub(crate) fn explain_final_failure(message: &str) -> String {
     )
 }
 
+/// Gives another salt for each `count` but zero, which leaves it as it is.
+fn resalted(salt: u32, count: u32) -> u32 {
+    if count == 0 { salt } else { salt.wrapping_mul(0x9e37_79b1).wrapping_add(count) }
+}
+
 impl Job {
+    /// What makes the task's random bytes differ from those of its earlier failures, and from those of an equal
+    /// task in an ancestor's earlier try. No restart or recomputation changes it, and it is zero at first.
+    pub fn salt_of(&self, id: TaskId) -> u32 {
+        let task = self.original_of(id);
+        // The tasks of an older job must go on drawing what they have drawn.
+        if self.rules >= Rules::Format14 { resalted(task.salt, task.failures) } else { 0 }
+    }
+
+    /// The [`Task::salt`] of a child that `parent` spawns now.
+    pub(crate) fn salt_for_child_of(&self, parent: TaskId) -> u32 {
+        let task = self.original_of(parent);
+        resalted(task.salt, task.try_number)
+    }
+
+    fn original_of(&self, id: TaskId) -> &Task {
+        let task = &self.tasks[&id];
+        task.recomputes.as_ref().map_or(task, |it| &self.tasks[&it.task])
+    }
+
     /// Whether a new try of the task could repeat a step that a client has cancelled.
     pub(crate) fn could_undo_a_cancel(&self, id: TaskId) -> bool {
         let task = &self.tasks[&id];

@@ -7,12 +7,15 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kiln_types::{
-    AttemptId, Equivalent, Hint, HoldEpoch, NamesDigest, Near, Object, Outcome, Phases,
-    Publication, Receipt, Span, Spec, TaskId, WriterId,
+    AttemptId, Equivalent, Failure, FailureKind, Hint, HoldEpoch, NamesDigest, Near, Object,
+    Outcome, Phases, Publication, Receipt, Span, Spec, TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::watch::PhaseMarks;
+use crate::{
+    session::{MAX_LOGGED_BYTES, too_large_to_log},
+    watch::PhaseMarks,
+};
 
 /// One action of one attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +31,16 @@ pub struct AttemptEvent {
 pub enum Action {
     /// Makes a child, or reattaches to it if an earlier attempt made it.
     Spawn(Spawn),
+    /// Takes the place of a spawn whose arguments are still being stored, so that nothing that the attempt
+    /// does next waits for them. The child exists from now on, and can start once its spawn has followed.
+    Reserve {
+        /// The child.
+        child: TaskId,
+        /// What to call it meanwhile.
+        entrypoint: String,
+        /// The attempt's commands, up to the child's spawn.
+        commands: Commands,
+    },
     /// Cancels one of its children.
     Cancel {
         /// The child.
@@ -41,8 +54,10 @@ pub enum Action {
     Park {
         /// How many of its children the attempt has not seen end.
         open_children: u32,
-        /// The other tasks that it waits for, and its timers.
+        /// The tasks from its arguments that it waits for.
         others: Vec<TaskId>,
+        /// When its first timer is due, by the shard's clock.
+        deadline: Option<Duration>,
     },
     /// Gives up the attempt to free its memory. The next will wait until it can have as much.
     Evict {
@@ -74,27 +89,15 @@ pub enum Action {
     /// A root's guest has returned, and its node is about to confirm the copies of the job's names.
     /// From now on, a child that would add to those is cancelled instead, as the root's end would do.
     Return,
-    /// Starts a timer, which the ledger ends once `duration` has passed on the shard's clock.
-    StartTimer {
-        /// How long it runs.
-        duration: Duration,
-        /// The attempt's commands, up to this one. Their count names the timer.
-        commands: Commands,
-    },
-    /// Forgets a timer whose end the guest has not heard of, and no longer wants to.
-    StopTimer {
-        /// The timer.
-        timer: TaskId,
-        /// The attempt's commands, up to this one.
-        commands: Commands,
-    },
+    /// Asks to be told once the shard's clock has reached this time, in place of any earlier such request.
+    SetAlarm(Duration),
     /// Adds markers to the task's event history. They come before any command that follows from them.
     Record(Markers),
     /// Gives up the attempt, which has asked for something other than what its event history has next.
     Diverge,
 }
 
-/// Stands for the spawns, cancels, and starts and stops of timers that a try has made so far.
+/// Stands for the spawns and cancels that a try has made so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commands {
     /// How many there have been.
@@ -146,13 +149,28 @@ impl ClockAnchor {
 }
 
 impl Action {
+    /// Replaces an event that the log could not take by the failure of its task, and says whether it has.
+    /// Otherwise it would make each leader in turn step down, as it was sent again. `commands` are those that
+    /// the attempt has sent before.
+    pub fn fail_if_too_large(&mut self, commands: Commands) -> bool {
+        let Some(size_bytes) = too_large_to_log(self) else { return false };
+        let (what, advice) = match self {
+            Self::Finish(_) => ("the result and the published names", "put the objects in a tree"),
+            _ => ("the records of one of the task's calls", "divide its work among more tasks"),
+        };
+        let message =
+            format!("{what} take {size_bytes} bytes and the limit is {MAX_LOGGED_BYTES}; {advice}");
+        let outcome = Outcome::from(Failure::new(FailureKind::Misuse, message));
+        *self = Self::Finish(AttemptReport { is_tainted: true, commands, ..outcome.into() });
+        true
+    }
+
     /// If it is a command, the attempt's commands up to this one.
     pub fn commands(&self) -> Option<Commands> {
         match self {
             Self::Spawn(Spawn { commands, .. })
-            | Self::Cancel { commands, .. }
-            | Self::StartTimer { commands, .. }
-            | Self::StopTimer { commands, .. } => Some(*commands),
+            | Self::Reserve { commands, .. }
+            | Self::Cancel { commands, .. } => Some(*commands),
             _ => None,
         }
     }

@@ -223,8 +223,11 @@ pub enum Order {
     /// Acknowledges a watch. It follows an [`Order::Ended`] for each watched task that had ended
     /// already.
     Watched(u64),
-    /// A task or a timer that the node waits for has ended, as the `number`th of its job, and no later than `clock`
-    /// by the shard's clock. If its outcome is left out, the node fetches that with
+    /// The ledger's clock has reached this time, so no task can end any earlier. It is sent with a welcome, and
+    /// when an attempt's alarm rings.
+    Clock(Duration),
+    /// A task that the node waits for has ended, as the `number`th of its job, when the shard's clock said
+    /// `clock`. If its outcome is left out, the node fetches that with
     /// [`GetOutcomes`](crate::outcomes::GetOutcomes) once a guest is ready to take it.
     /// `Leader::on_effect` in `shard/leader/tasks.rs` has it sent.
     Ended { task: TaskId, number: u64, clock: Duration, outcome: Option<Outcome>, is_tainted: bool },
@@ -275,6 +278,8 @@ pub struct Start {
     pub quota: QuotaTerms,
     /// The event history that it is to replay.
     pub replay: Replay,
+    /// What makes its random bytes differ from those of earlier tries.
+    pub salt: u32,
     /// How many earlier attempts could not find some data, since the task last made progress.
     pub misses: u32,
     /// The memory that the node must reserve before it starts the attempt. It is zero unless an

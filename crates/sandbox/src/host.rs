@@ -46,6 +46,11 @@ pub trait Host: Send + Sync + 'static {
     /// The identity of the task that this is an attempt at, which no restart changes.
     fn task(&self) -> TaskId;
 
+    /// What makes its random bytes differ from those of earlier tries. No restart changes this either.
+    fn salt(&self) -> u32 {
+        0
+    }
+
     /// What the guest is to read on a clock that really says `now`. A parent that has started again
     /// reads what it did before.
     fn read_clock(&self, _clock: ClockKind, now: Duration) -> Duration {
@@ -115,10 +120,10 @@ pub trait Host: Send + Sync + 'static {
 
     /// Starts a timer that the log orders among the ends of tasks. `wait` reports it under the id that this
     /// returns. It is called only for a task that may join others.
-    async fn start_timer(&self, duration: Duration) -> Result<TaskId, Stopped>;
+    fn start_timer(&self, duration: Duration) -> Result<TaskId, Stopped>;
 
     /// Stops a timer that `wait` has not reported. It then never does.
-    fn stop_timer(&self, timer: TaskId) -> Result<(), Stopped>;
+    fn stop_timer(&self, timer: TaskId);
 
     /// Fetches again an outcome that `wait` has returned. If that has since been computed
     /// again and is not the same, the attempt is stopped, and its task restarts.

@@ -57,7 +57,7 @@ impl Scheduler {
                 }
             }
             Effect::Reprioritized(job) => self.note_priority(ledger, job),
-            Effect::NotifyParent { .. } => {}
+            Effect::NotifyParent { .. } | Effect::Alarm(_) => {}
         }
     }
 
@@ -161,6 +161,7 @@ impl Scheduler {
                 is_speculative: task.live().iter().any(|it| it.number < attempt.number),
             },
             replay: job.replay_for(attempt.task),
+            salt: job.salt_of(attempt.task),
             misses: task.misses,
             reserved_memory_bytes: task.reserved_memory_bytes(),
             suspicion: task.suspicion(),

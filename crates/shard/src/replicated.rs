@@ -151,6 +151,7 @@ impl Replicated {
                 let mut state = STATE.read_in(13, &into_bytes(old)?)?;
                 state.ledger.give_up(|node| given_up.contains(&node.0));
                 state.note_roles(state.registry.people().into_iter().map(|it| it.0));
+                state.ledger.replace_timers_after_upgrade();
                 return Ok(Self { state, stage: Stage::Current });
             }
             (Stage::Current, _) => return Err(ReadError::Format(format)),

@@ -95,6 +95,26 @@ impl Scratch {
         Err(StoreError::unavailable("the catalog takes longer to answer than a hold lasts"))
     }
 
+    /// Whether [`Self::persist`] would have to store or confirm anything for this object.
+    pub fn needs_persisting(&self, object: &Object, durability: Durability) -> bool {
+        match &object.home {
+            Home::Pack { pack, .. } => durability != Durability::Arguments || self.owns(*pack),
+            _ if inline_bytes(object).is_some() => {
+                durability == Durability::Output && object.handle.len_bytes > 0
+            }
+            _ => true,
+        }
+    }
+
+    /// Seals packs as persisting `objects` for a child would, without waiting for their copies.
+    pub fn seal_arguments(&self, objects: &[Object]) {
+        let roots =
+            Vec::from_iter(objects.iter().filter_map(|it| self.0.node.reader.hinted_root(it)));
+        if !roots.is_empty() {
+            self.seal(&roots, 2, Durability::Arguments);
+        }
+    }
+
     /// Waits until each pack that it has persisted has three copies, and fails if one cannot. Fewer
     /// will do only if the cluster has no three nodes that store, or no three that are up.
     pub async fn await_third_copies(&self) -> Result<()> {
@@ -145,12 +165,7 @@ impl Scratch {
         let (node, is_output) = (&self.0.node, durability == Durability::Output);
         let mut roots = Vec::new();
         for (index, object) in objects.iter().enumerate() {
-            let needs_work = match &object.home {
-                Home::Pack { pack, .. } => durability != Durability::Arguments || self.owns(*pack),
-                _ if inline_bytes(object).is_some() => is_output && object.handle.len_bytes > 0,
-                _ => true,
-            };
-            if needs_work {
+            if self.needs_persisting(object, durability) {
                 roots.push((index, self.root(object).await?));
             }
         }

@@ -139,8 +139,7 @@ impl TryId {
         }
     }
 
-    /// The id of the timer that its command `number` starts. A timer is awaited as a child is, so the
-    /// two have one kind of id. The ids of one try's timers sort together.
+    /// The id of its `number`th timer. A timer is awaited as a child is, so the two have one kind of id.
     pub fn timer(self, number: u64) -> TaskId {
         let mut key: [u8; 16] = derive("kiln timer", &[&self.namesake().key]);
         key[16 - Self::TIMER_NUMBER_BYTES..]

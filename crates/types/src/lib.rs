@@ -35,7 +35,7 @@ pub use ids::{
 };
 pub use job_options::{JobOptions, JobOptionsError, Priority};
 pub use keepers::{PartnerRing, Partners};
-pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, Param};
+pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, OldTimers, Param};
 pub use maps::decode_map;
 pub use nans::Nans;
 pub use node::{NodeInfo, NodeRef, PoolShape};

@@ -26,6 +26,20 @@ pub struct Manifest {
     pub instance_bytes: u64,
     /// The functions of WASI that its code imports.
     pub wasi_imports: BTreeSet<String>,
+    /// Set if it has timers, and was built with a Rust SDK that can let the later end win a race.
+    pub old_timers: Option<OldTimers>,
+}
+
+/// The timers of an earlier Rust SDK. `sandbox/guest/old_races.rs` says when each can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OldTimers {
+    /// Up to format 12, the SDK kept its own deadlines.
+    Format12,
+    /// The SDK of format 13 used the host's timers.
+    Format13 {
+        /// Whether the module has the `Shared` of `futures`, which can keep a timer's end for later races.
+        has_shared: bool,
+    },
 }
 
 /// A whole module that another carries, so that it can spawn its tasks. Those run, and are reused,

@@ -70,14 +70,15 @@ impl Payload {
     /// unless together they pass [`MAX_PAYLOAD_BYTES`]. A thousand handles could otherwise carry
     /// 4 MB, which every replica would keep in memory and other users' commands would wait behind.
     pub fn excess_inline_blobs(&mut self) -> Vec<&mut Object> {
-        let inline_bytes = |object: &Object| match &object.home {
-            Home::Inline(bytes) if bytes.len() > HINT_BYTES => bytes.len(),
-            _ => 0,
-        };
-        match self.objects.iter().map(inline_bytes).sum() {
-            0..=MAX_PAYLOAD_BYTES => Vec::new(),
-            _ => self.objects.iter_mut().filter(|object| inline_bytes(object) > 0).collect(),
+        match self.has_excess_inline_blobs() {
+            true => self.objects.iter_mut().filter(|it| movable_bytes(it) > 0).collect(),
+            false => Vec::new(),
         }
+    }
+
+    /// Whether there are any [such blobs](Self::excess_inline_blobs).
+    pub fn has_excess_inline_blobs(&self) -> bool {
+        self.objects.iter().map(movable_bytes).sum::<usize>() > MAX_PAYLOAD_BYTES
     }
 
     /// Refuses arguments that are too large to travel in a spec.
@@ -86,6 +87,14 @@ impl Payload {
             ..=MAX_PAYLOAD_BYTES => Ok(()),
             size_bytes => Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }),
         }
+    }
+}
+
+/// The size of an object's inline bytes, if a hint would be smaller.
+fn movable_bytes(object: &Object) -> usize {
+    match &object.home {
+        Home::Inline(bytes) if bytes.len() > HINT_BYTES => bytes.len(),
+        _ => 0,
     }
 }
 

@@ -27,6 +27,9 @@ impl LeaseClock for BootClock {
     }
 }
 
+/// A leader's clock is taken to gain no more than one part in this many on a node's.
+const DRIFT_PARTS: u32 = 2_000;
+
 #[derive(Default)]
 pub(crate) struct Lease {
     /// When the latest granted renewal was *sent*, plus one, or zero before the first grant.
@@ -47,7 +50,16 @@ pub(crate) struct ShardClockReading {
 impl Lease {
     /// Call this before [`Self::renew`], so that a guest which may start has a recent reading.
     pub(crate) fn note_shard_clock(&self, reading: ShardClockReading) {
-        *self.latest_reading.lock() = reading;
+        let mut kept = self.latest_reading.lock();
+        // A slow grant says little. The shard's clock runs no faster than time, so the last bound may be better,
+        // unless this reading shows that the node's own clock is slow.
+        let since = reading.earliest.saturating_sub(kept.earliest);
+        let most = kept.clock + since + since / DRIFT_PARTS;
+        let needless = reading.clock.saturating_sub(most);
+        let is_better =
+            kept.latest > Duration::ZERO && reading.earliest + needless <= reading.latest;
+        let earliest = reading.earliest + if is_better { needless } else { Duration::ZERO };
+        *kept = ShardClockReading { earliest, ..reading };
     }
 
     /// The least and the most that the shard's clock can say now.
@@ -83,4 +95,24 @@ impl Lease {
         let asked_at_ns = self.asked_at_ns.load(SeqCst).checked_sub(1);
         asked_at_ns.map_or(Duration::ZERO, |ns| Duration::from_nanos(ns) + length)
     }
+}
+
+#[test]
+fn a_slow_grant_does_not_make_a_node_overrate_the_shards_clock() {
+    struct At(Duration);
+    impl LeaseClock for At {
+        fn now(&self) -> Duration {
+            self.0
+        }
+    }
+    let most_ms_after = |clock_ms| {
+        let lease = Lease::default();
+        for times_ms in [[100_000, 1_000, 1_002], [clock_ms, 1_500, 5_000]] {
+            let [clock, earliest, latest] = times_ms.map(Duration::from_millis);
+            lease.note_shard_clock(ShardClockReading { clock, earliest, latest });
+        }
+        lease.shard_clock(&At(Duration::from_secs(5))).end().as_millis()
+    };
+    // The request was held up, or the shard lost time, or the node's clock is far too slow.
+    assert_eq!([103_999, 90_000, 200_000].map(most_ms_after), [104_000, 93_500, 203_500]);
 }

@@ -94,7 +94,7 @@ pub(crate) enum Step {
 
 impl Step {
     pub fn is_command(&self) -> bool {
-        !matches!(self, Self::Wait(_) | Self::Heard(_) | Self::Read(_))
+        matches!(self, Self::Spawn(_) | Self::Cancel(_))
     }
 }
 

@@ -85,3 +85,11 @@ fn random_bytes_in_a_childs_error_do_not_reach_another_user() {
     });
     assert_ne!(ids[0], ids[1]);
 }
+
+#[test]
+fn each_retry_draws_other_bytes_so_a_failure_by_chance_passes() {
+    let cluster = start();
+    for round in 0..8 {
+        cluster.kiln(&["run", FILES_TASKS, "fail_by_chance", &round.to_string()]).ok();
+    }
+}

@@ -1,5 +1,6 @@
 //! A parent that starts again does what it did before.
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::harness::{Cluster, text, wait_until};
@@ -65,4 +66,43 @@ fn a_task_is_not_retried_after_a_client_has_cancelled_its_step_and_says_why() {
     let failure = cluster.kiln(&["join", &job]).fails("error").to_string();
     assert!(failure.contains("a client has cancelled a step below it"), "{failure}");
     assert_eq!(tasks(&cluster, &job).len(), 2);
+}
+
+#[test]
+fn a_parent_times_out_cancels_spawns_and_returns_while_an_earlier_childs_arguments_are_stuck() {
+    // The two nodes that store packs have no replicas, and only the parents' node and the gate run tasks.
+    let stores = ["n6", "n7"];
+    let disks = stores.map(|it| format!("--set {it}:disk_bytes=500000000")).join(" ");
+    let workers =
+        r#"--set n0:slots=4 --set n0:labels=["parent"] --set n1:slots=1 --set n1:labels=["gate"]"#;
+    let cluster = Cluster::start_with(&format!(
+        "--nodes 8 --set disk_bytes=0 --set slots=0 {disks} {workers}"
+    ));
+    let signal = |name: &str, how| {
+        kill_process(Pid::from_raw(cluster.node(name).pid.unwrap() as i32).unwrap(), how).unwrap()
+    };
+    cluster.result("go_past_a_spawn true --label parent");
+    signal("n1", Signal::STOP);
+    let [patient, hasty] =
+        ["true", "false"].map(|it| cluster.submit(&format!("go_past_a_spawn {it} --label parent")));
+    wait_until("both are at the gate", || {
+        [&patient, &hasty].iter().all(|it| tasks(&cluster, it).len() == 2)
+    });
+    stores.iter().for_each(|it| signal(it, Signal::STOP));
+    signal("n1", Signal::CONT);
+
+    let statuses = |job| Vec::from_iter(tasks(&cluster, job).iter().map(|it| text(&it["status"])));
+    let is_past =
+        || statuses(&patient) == ["waiting", "succeeded", "cancelled", "waiting", "succeeded"];
+    wait_until("the later child has run", is_past);
+    assert_eq!(cluster.kiln(&["join", &hasty]).ok()["result"], 3);
+    // Its next attempt must send the child that this one has only reserved.
+    cluster.kill("n0");
+    stores.iter().for_each(|it| signal(it, Signal::CONT));
+    cluster.up();
+    assert_eq!(cluster.kiln(&["join", &patient]).ok()["result"], 3);
+    assert_eq!(
+        statuses(&patient),
+        ["succeeded", "succeeded", "cancelled", "succeeded", "succeeded"]
+    );
 }

@@ -67,15 +67,13 @@ fn the_live_jobs_of_format_12_end_rightly_and_their_module_still_runs() {
     wait_until("the race has begun again", || task_count("timer_wins") == 5);
     NODES.iter().for_each(|name| cluster.kill(name));
     cluster.up();
-    let results = [
-        ("timer_wins", "timer"),
-        ("child_wins", "child"),
-        ("nested", "timer"),
-        ("retried", "at last"),
-    ];
+    let results = [("timer_wins", "timer"), ("nested", "timer"), ("retried", "at last")];
     for (job, result) in results {
         assert_eq!(join(job, 0).ok()["result"], result, "{job}");
     }
+    // Its SDK could not have told whether that child was in time.
+    let refusal = join("child_wins", 0).fails("bad_module");
+    assert!(text(&refusal["error"]["message"]).contains("rebuild"), "{refusal}");
     join("leaf", 0).ok();
     assert_eq!(task_count("timer_wins"), 5);
     assert_eq!(join("timer_wins", 1).ok()["result"], facts["stamp"]);

@@ -110,7 +110,10 @@ fn a_task_that_parks_again_and_again_is_listed_once() {
     let [parked, slow] = ["sleeper", "slow"].map(|name| rig.spawn(root, name));
     for round in 0..10 {
         let (quick, attempt) = (rig.spawn(root, &round.to_string()), rig.assign(parked, 1));
-        rig.send_event(attempt, Action::Park { open_children: 0, others: vec![slow, quick] });
+        rig.send_event(
+            attempt,
+            Action::Park { open_children: 0, others: vec![slow, quick], deadline: None },
+        );
         rig.apply(LedgerCommand::Cancel { task: quick });
     }
     assert_eq!(rig.ledger.job(JOB).unwrap().parked_on[&slow].len(), 1);

@@ -92,7 +92,7 @@ fn a_parent_whose_earlier_attempt_wrote_a_lost_argument_starts_afresh_even_if_it
     rig.send_event(first, Action::Spawn(spawn));
     let mut second = Parent::start(&mut rig, JOB.root());
     second.spawn(&mut rig, "child");
-    let park = Action::Park { open_children: 1, others: Vec::new() };
+    let park = Action::Park { open_children: 1, others: Vec::new(), deadline: None };
     rig.send_event(second.attempt, park);
     let needer = rig.assign(child, 1);
 

@@ -1,5 +1,6 @@
 //! Every test drives a [`Rig`], which checks the ledger's invariants after each command.
 
+mod alarms;
 mod bounds;
 mod event_history;
 mod fresh_starts;
@@ -9,13 +10,13 @@ mod pools;
 mod promises;
 mod random;
 mod recompute;
+mod reservations;
 mod restarts;
 mod retention;
 mod room;
 mod same_result;
 mod seats;
 mod sweep;
-mod timers;
 mod tries;
 
 use std::{
@@ -95,7 +96,7 @@ fn cancel(child: TaskId) -> Action {
 }
 
 fn park(open_children: u32) -> Action {
-    Action::Park { open_children, others: Vec::new() }
+    Action::Park { open_children, others: Vec::new(), deadline: None }
 }
 
 fn hash(value: impl Hash) -> u64 {
@@ -117,8 +118,7 @@ impl Made {
         let (what, commands) = match action {
             Action::Spawn(spawn) => (hash((0, spawn.child)), &mut spawn.commands),
             Action::Cancel { child, commands } => (hash((1, child)), commands),
-            Action::StartTimer { duration, commands } => (hash((2, duration)), commands),
-            Action::StopTimer { timer, commands } => (hash((3, timer)), commands),
+            Action::Reserve { child, commands, .. } => (hash((0, child)), commands),
             Action::Finish(report) => return report.commands = self.latest,
             _ => return,
         };
@@ -226,11 +226,14 @@ impl Rig {
                 assert_ne!(task.state, TaskState::Running(Vec::new()));
                 assert!(task.live().len() <= if task.has_children() { 1 } else { 2 });
                 let awaits_other = job.parked_on.values().flatten().any(|&parked| parked == id);
-                let may_wake = open_children > 0 || awaits_other || task.running_timers > 0;
+                let may_wake = open_children > 0
+                    || awaits_other
+                    || self.ledger.alarms.is_set(id)
+                    || task.is_reserved;
                 assert!(task.state != TaskState::Parked || may_wake);
                 live.extend(task.live().iter().map(|it| (it.node, id, it.number)));
             }
-            timers::check_histories(&self.ledger, job);
+            alarms::check_histories(&self.ledger, job);
             let mut wanted = crate::restarts::Weight::default();
             job.tasks.values().filter(|it| it.is_wanted()).for_each(|it| wanted.add(it.weight));
             assert_eq!(wanted, job.wanted);

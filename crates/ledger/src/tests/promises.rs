@@ -155,7 +155,7 @@ fn a_parked_parent_wakes_when_a_child_ends_even_if_that_was_just_before_it_parke
         let root = rig.assign(JOB.root(), 0);
         let (child, _) = (rig.spawn(root, "a"), rig.spawn(root, "b"));
         let child = rig.assign(child, 1);
-        let park = Action::Park { open_children: 2, others: Vec::new() };
+        let park = Action::Park { open_children: 2, others: Vec::new(), deadline: None };
         let mut steps = [(root, park), (child, Action::Finish(value(1).into()))];
         steps.rotate_left(missed.into());
         let [first, second] = steps.map(|(attempt, action)| rig.send_event(attempt, action));

@@ -17,10 +17,19 @@ pub(super) fn random_command(
     let event = |action| LedgerCommand::Attempt(AttemptEvent { attempt, action });
     // Most commands follow on from the history, and a few contradict it.
     let commands = Commands { count: record.commands.count + 1, hash: rng.random() };
-    let timer = record.present_try(task).timer(rng.random_range(0..commands.count));
-    match rng.random_range(0..43) {
-        40 => event(Action::StartTimer { duration: Duration::from_secs(1), commands }),
-        41 => event(Action::StopTimer { timer, commands }),
+    let soon = ledger.clock() + Duration::from_millis(rng.random_range(0..1_000));
+    match rng.random_range(0..44) {
+        40 => event(Action::SetAlarm(soon)),
+        41 => {
+            let child = task.child(spec("child").hash(), rng.random());
+            event(Action::Reserve { child, entrypoint: "child".into(), commands })
+        }
+        43 if ledger.awaits_spawn(other) => {
+            let task = ledger.task(other).unwrap().parent.unwrap();
+            let attempt = AttemptId { task, number: ledger.task(task).unwrap().attempts };
+            let action = Action::Spawn(Spawn::of(other, Arc::new(spec("child"))));
+            LedgerCommand::Attempt(AttemptEvent { attempt, action })
+        }
         42 if rng.random_ratio(1, 8) && !task.is_root() => event(Action::Diverge),
         0 => LedgerCommand::Lose { node: info.node, liveness: Liveness::Silent },
         1..4 => LedgerCommand::Join(info),
@@ -28,8 +37,12 @@ pub(super) fn random_command(
         5 => LedgerCommand::Speculate { of: attempt, node: info.node },
         6 => event(Action::Release),
         7 => event(Action::Cancel { child: other, commands }),
-        8 => event(Action::Park { open_children: record.open_children, others: Vec::new() }),
-        9 => event(Action::Park { open_children: record.open_children, others: vec![other] }),
+        8 => event(park(record.open_children)),
+        9 => event(Action::Park {
+            open_children: record.open_children,
+            others: vec![other],
+            deadline: Some(soon),
+        }),
         10..13 if !task.is_root() => {
             let commands = record.commands;
             event(Action::Finish(AttemptReport { commands, ..value(rng.random()).into() }))

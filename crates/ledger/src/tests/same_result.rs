@@ -116,7 +116,11 @@ impl Farm {
         let action = match rng.random_range(0..4) {
             0 => Action::Release,
             1 => Action::Evict { memory_bytes: 1 },
-            2 => Action::Park { open_children: open.count() as u32, others: Vec::new() },
+            2 => Action::Park {
+                open_children: open.count() as u32,
+                others: Vec::new(),
+                deadline: None,
+            },
             _ => {
                 let number = rng.random_range(0..3);
                 self.rig.lose(number);

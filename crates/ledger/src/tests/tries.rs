@@ -109,3 +109,27 @@ fn abandoned_tries_count_against_no_limit_of_the_job_or_its_user() {
         }
     }
 }
+
+#[test]
+fn each_retry_of_a_task_or_its_parent_has_another_salt_and_a_restart_or_recomputation_the_same() {
+    let mut rig = Rig::new();
+    let mut retried = spec("retried");
+    retried.options.retries = 2;
+    let salt_of = |rig: &Rig, id| rig.ledger.jobs[&JOB].salt_of(id);
+    let (mut salts, mut last) = (BTreeSet::new(), None);
+    for _ in 0..3 {
+        let root = Parent::start(&mut rig, JOB.root()).attempt;
+        rig.send_event(root, Action::Diverge);
+        let child = Parent::start(&mut rig, JOB.root()).spawn_spec(&mut rig, retried.clone());
+        for _ in 0..2 {
+            let salt = salt_of(&rig, child);
+            let [_, again] = [0, 1].map(|_| Parent::start(&mut rig, child));
+            assert!(salt_of(&rig, child) == salt && salts.insert(salt));
+            rig.finish(again.attempt, Failure::new(FailureKind::Error, "by chance").into());
+        }
+        last = Some(child);
+    }
+    Parent::start(&mut rig, last.unwrap()).write_result(&mut rig);
+    let again = Parent::recompute(&mut rig).attempt.task;
+    assert_eq!(salt_of(&rig, again), salt_of(&rig, last.unwrap()));
+}

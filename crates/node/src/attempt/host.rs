@@ -40,9 +40,6 @@ use crate::modules::ModuleError;
 /// A tree is written this many entries at a time, which takes a few milliseconds at most.
 const ENTRIES_PER_STEP: usize = 256;
 
-/// A guest waits before it starts a timer, if this many of its events are behind a child that is being stored.
-const MAX_UNSENT_EVENTS: usize = 16_384;
-
 /// The sandbox's host for one attempt. It also holds what the attempt has written, spawned and
 /// logged.
 pub(crate) struct AttemptHost {
@@ -256,6 +253,10 @@ impl kiln_sandbox::Host for AttemptHost {
         self.attempt.original_task()
     }
 
+    fn salt(&self) -> u32 {
+        self.attempt.salt()
+    }
+
     fn read_clock(&self, clock: ClockKind, now: Duration) -> Duration {
         self.attempt.read_clock(clock, now)
     }
@@ -333,18 +334,16 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     async fn wait(&self, limit: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
-        self.attempt.wait_once_sent(limit, || self.spawns.await_sent()).await
+        let await_sent = || self.spawns.await_sent(self.attempt.until_news(limit));
+        self.attempt.wait_once_sent(limit, await_sent).await
     }
 
-    async fn start_timer(&self, duration: Duration) -> Result<TaskId, Stopped> {
-        if self.attempt.unsent_count() > MAX_UNSENT_EVENTS {
-            self.spawns.await_sent().await?;
-        }
-        self.attempt.start_timer(duration).await
+    fn start_timer(&self, duration: Duration) -> Result<TaskId, Stopped> {
+        self.attempt.start_timer(duration)
     }
 
-    fn stop_timer(&self, timer: TaskId) -> Result<(), Stopped> {
-        self.attempt.stop_timer(timer)
+    fn stop_timer(&self, timer: TaskId) {
+        self.attempt.stop_timer(timer);
     }
 
     async fn recall(
@@ -362,7 +361,7 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     async fn begin_cancel(&self, child: TaskId) -> Result<(), Stopped> {
-        self.spawns.await_sent().await?;
+        self.spawns.await_sent(std::future::ready(())).await?;
         self.attempt.begin_cancel(child)
     }
 

@@ -220,7 +220,7 @@ async fn report(host: Arc<AttemptHost>, outcome: Outcome) {
         host.result_prefetch.save(&host.node, attempt, &host.ahead);
     }
     let stored = yield_while_writes_wait(store, attempt, false, async {
-        host.spawns.sent().await;
+        host.spawns.sent(std::future::ready(())).await;
         let (published, log) = host.take_effects();
         let work = || prepare_report(&host, &outcome, &published, &log);
         match with_recovery_and_retry(store, attempt, work).await {

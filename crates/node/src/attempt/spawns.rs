@@ -4,24 +4,29 @@
 //! equivalent, or else say which nodes hold its inputs. Each can take a round trip or several. So a
 //! parent is given its child's id at once, and all the children that it spawns during one such wait
 //! form the next batch. A wide parent has a few such batches under way at once.
+//!
+//! Storing can take minutes, as when disks are full. Children that hold their parent up are then reserved
+//! (`ledger/reservations.rs`), and those that need nothing stored go past the others.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashSet, VecDeque},
     mem,
+    pin::pin,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
 use kiln_net::express::{PASS_BYTES, Pass};
 use kiln_protocol::events::Spawn;
 use kiln_store::{Durability, HoldDate, Scratch, StoreError};
-use kiln_types::{HoldEpoch, Receipt, Spec, Stopped, TaskId, WriterId};
+use kiln_types::{HoldEpoch, Object, Receipt, Spec, Stopped, TaskId, WriterId};
 use kiln_worker::Attempt;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::timeout};
 
 use super::{
     MAX_RENEWALS,
@@ -45,6 +50,8 @@ const MAX_WAITING_BYTES: usize = 1 << 20;
 const MAX_BATCHES: usize = 4;
 /// What each child takes of its parent's pass. A parent of more children than a small job has uses that up.
 const CHILD_BYTES: u64 = PASS_BYTES / 32;
+/// Children that have held their parent up for this long are reserved. Most are sent well before, with one event.
+const RESERVE_AFTER: Duration = Duration::from_millis(100);
 
 pub(crate) struct Spawns {
     node: Arc<NodeContext>,
@@ -63,9 +70,10 @@ pub(crate) struct Spawns {
 }
 
 type ChildBatch = Vec<(TaskId, Spec)>;
+type StoredBatch = (ChildBatch, Vec<Receipt>, HoldDate);
 
-/// The children that have not been sent yet. They are sent in order, since one may have been given
-/// an earlier one to join.
+/// The children that have not been sent yet. They are sent or reserved in order, since one may have been
+/// given an earlier one to join.
 #[derive(Default)]
 struct SpawnQueue {
     waiting: ChildBatch,
@@ -78,6 +86,10 @@ struct SpawnQueue {
     /// A recomputation's children wait until it has written as much as the original had when it sent
     /// them. That was at most two queues later.
     is_recomputation: bool,
+    /// Whether a batch has taken longer than [`RESERVE_AFTER`] to store, and is still being stored.
+    is_stalled: bool,
+    /// Whether a child has been queued since the last were taken past that batch.
+    has_newcomers: bool,
 }
 
 impl SpawnQueue {
@@ -90,7 +102,7 @@ impl SpawnQueue {
     fn push(&mut self, child: TaskId, spec: Spec) -> bool {
         self.waiting_bytes += spec.size_bytes();
         self.waiting.push((child, spec));
-        self.is_awaited = false;
+        (self.is_awaited, self.has_newcomers) = (false, true);
         !mem::replace(&mut self.is_sending, true)
     }
 
@@ -100,6 +112,11 @@ impl SpawnQueue {
         let is_complete = !self.has_room() || self.is_awaited && !self.waiting.is_empty();
         let sending_bytes: usize = self.batches_bytes.iter().sum();
         self.batches_bytes.is_empty() || is_complete && sending_bytes < MAX_WAITING_BYTES
+    }
+
+    /// The arguments of the children that are in no batch yet.
+    fn unsealed_objects(&self) -> Vec<Object> {
+        self.waiting.iter().flat_map(|(_, spec)| spec.objects()).cloned().collect()
     }
 
     /// Takes all the waiting children as a batch. If there are none, it marks the sending as
@@ -149,7 +166,13 @@ impl Spawns {
         self.pass.charge(CHILD_BYTES);
         let child = self.attempt.name_child(&spec);
         self.forecaster.preview(&self.node.modules.sandbox, child, &spec);
-        let is_first = self.queue.lock().push(child, spec);
+        let (is_first, is_stalled) = {
+            let mut queue = self.queue.lock();
+            (queue.push(child, spec), queue.is_stalled)
+        };
+        if is_stalled {
+            self.changed.notify_waiters();
+        }
         if is_first {
             // Most children can be sent without waiting, so poll once here before involving another
             // thread.
@@ -176,29 +199,78 @@ impl Spawns {
             self.until(SpawnQueue::is_due).await;
             Some((self.change(SpawnQueue::next_batch)?, ()))
         });
-        let stored = batches.then(|batch| self.store_arguments(batch));
+        let stored = batches.then(|batch| self.store_or_stall(batch));
         let looked_up = stored.map_ok(|(batch, receipts, date)| {
             self.look_up(batch, receipts).map(move |spawns| Ok((spawns, date)))
         });
         let mut batches = looked_up.try_buffered(MAX_BATCHES).boxed();
         while let Some((spawns, date)) = batches.try_next().await? {
-            let held = self.renew_holds(&spawns, date).await?;
-            for spawn in spawns {
-                let child = spawn.child;
-                let new_cuts = self.scratch.take_new_cuts();
-                if self.attempt.spawn(Spawn { held, new_cuts, ..spawn }).is_ok() {
-                    self.node.trace.spawned(&self.attempt, child);
-                }
-            }
+            self.hand_over(spawns, date).await?;
             self.change(|queue| queue.batches_bytes.pop_front());
         }
         Ok(())
     }
 
-    async fn store_arguments(
-        &self,
-        mut batch: ChildBatch,
-    ) -> Result<(ChildBatch, Vec<Receipt>, HoldDate), StoreError> {
+    async fn hand_over(&self, spawns: Vec<Spawn>, date: HoldDate) -> Result<(), StoreError> {
+        let held = self.renew_holds(&spawns, date).await?;
+        for spawn in spawns {
+            let child = spawn.child;
+            let new_cuts = self.scratch.take_new_cuts();
+            if self.attempt.spawn(Spawn { held, new_cuts, ..spawn }).is_ok() {
+                self.node.trace.spawned(&self.attempt, child);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether anything that this attempt has written must be stored before the child can be sent.
+    fn needs_storing(&self, spec: &Spec) -> bool {
+        spec.args.has_excess_inline_blobs()
+            || spec.objects().any(|it| self.scratch.needs_persisting(it, Durability::Arguments))
+    }
+
+    /// Stores a batch's arguments. If that stalls, the children that need nothing stored are sent meanwhile,
+    /// and those of this batch are left out of what it returns.
+    async fn store_or_stall(&self, batch: ChildBatch) -> Result<StoredBatch, StoreError> {
+        let is_light = |(_, spec): &&(TaskId, Spec)| !self.needs_storing(spec);
+        if self.attempt.recomputes().is_some() || batch.iter().all(|it| is_light(&it)) {
+            return self.store_arguments(batch).await;
+        }
+        let light = Vec::from_iter(batch.iter().filter(is_light).cloned());
+        let mut storing = pin!(self.store_arguments(batch));
+        if let Ok(stored) = timeout(RESERVE_AFTER, &mut storing).await {
+            return stored;
+        }
+        let gone_ahead = HashSet::<_>::from_iter(light.iter().map(|it| it.0));
+        self.change(|queue| queue.is_stalled = true);
+        let storing = storing.inspect(|_| self.change(|queue| queue.is_stalled = false));
+        let (mut stored, ()) = tokio::try_join!(storing, Box::pin(self.send_past_stall(light)))?;
+        stored.0.retain(|it| !gone_ahead.contains(&it.0));
+        Ok(stored)
+    }
+
+    /// Until the stall is over, sends `light` and all other children that need nothing stored.
+    async fn send_past_stall(&self, mut light: ChildBatch) -> Result<(), StoreError> {
+        loop {
+            self.change(|queue| {
+                let taken = queue.waiting.extract_if(.., |it| !self.needs_storing(&it.1));
+                light.extend(taken.inspect(|it| queue.waiting_bytes -= it.1.size_bytes()));
+                queue.has_newcomers = false;
+            });
+            if !light.is_empty() {
+                self.attempt.reserve_children();
+                self.changed.notify_waiters();
+                let (batch, receipts, date) = self.store_arguments(mem::take(&mut light)).await?;
+                self.hand_over(self.look_up(batch, receipts).await, date).await?;
+            }
+            self.until(|queue| queue.has_newcomers || !queue.is_stalled).await;
+            if !self.queue.lock().is_stalled {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn store_arguments(&self, mut batch: ChildBatch) -> Result<StoredBatch, StoreError> {
         let date = self.node.store.date_holds().await;
         let mut receipts = self.spill(&mut batch).await?;
         let objects: Vec<_> = batch.iter().flat_map(|(_, spec)| spec.objects()).cloned().collect();
@@ -280,21 +352,38 @@ impl Spawns {
         join_all(Vec::from_iter(spawns)).await
     }
 
-    /// Returns once every child so far is in the worker's outbox. Call this before waiting for a
+    /// Returns once every child so far is in the worker's outbox, or is reserved. Call this before waiting for a
     /// child, cancelling one or finishing. If the children cannot be sent, the attempt is stopped.
-    pub(crate) async fn sent(&self) {
+    ///
+    /// A reserved child cannot start while its parent is away, so none is reserved until the parent `needs_to_go_on`.
+    pub(crate) async fn sent(&self, needs_to_go_on: impl Future<Output = ()>) {
         self.change(|queue| queue.is_awaited = true);
-        self.until(|queue| !queue.is_sending).await;
+        if self.attempt.recomputes().is_some() {
+            return self.until(|queue| !queue.is_sending).await;
+        }
+        tokio::select! {
+            biased;
+            () = self.until(|queue| !queue.is_sending || !self.attempt.is_held_up_by_a_child()) => {}
+            _ = needs_to_go_on.then(|()| timeout(RESERVE_AFTER, self.until(|it| it.is_stalled))) => {
+                self.attempt.reserve_children();
+            }
+        }
+        // A recomputation sends its children here, and must find its packs sealed at the same place.
+        let objects = self.queue.lock().unsealed_objects();
+        self.scratch.seal_arguments(&objects);
     }
 
-    /// Whether any child has been sent.
+    /// Whether any child has been sent or reserved. Call [`Self::sent`] first.
     pub(crate) fn has_sent_any(&self) -> bool {
-        self.sent_count.load(Relaxed) > 0
+        self.sent_count.load(Relaxed) > 0 || self.queue.lock().is_sending
     }
 
     /// Like [`Self::sent`], but gives up the guest's slot while it waits.
-    pub(crate) async fn await_sent(&self) -> Result<(), Stopped> {
-        self.without_slot(self.sent()).await
+    pub(crate) async fn await_sent(
+        &self,
+        needs_to_go_on: impl Future<Output = ()>,
+    ) -> Result<(), Stopped> {
+        self.without_slot(self.sent(needs_to_go_on)).await
     }
 
     async fn without_slot(&self, wait: impl Future<Output = ()>) -> Result<(), Stopped> {
@@ -321,9 +410,7 @@ impl Spawns {
 
 #[test]
 fn children_with_heavy_arguments_fill_the_queue_long_before_their_number_would() {
-    use kiln_types::{
-        Entrypoint, Handle, Home, JobId, MAX_INLINE_BYTES, Object, ObjectKind, Payload,
-    };
+    use kiln_types::{Entrypoint, Handle, Home, JobId, MAX_INLINE_BYTES, ObjectKind, Payload};
 
     let handle =
         Handle { kind: ObjectKind::Blob, len_bytes: MAX_INLINE_BYTES as u64, hash: [0; 32] };

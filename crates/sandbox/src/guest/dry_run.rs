@@ -139,13 +139,11 @@ impl Host for DryHost {
         Err(Stopped)
     }
 
-    async fn start_timer(&self, _: Duration) -> Result<TaskId, Stopped> {
+    fn start_timer(&self, _: Duration) -> Result<TaskId, Stopped> {
         Err(Stopped)
     }
 
-    fn stop_timer(&self, _: TaskId) -> Result<(), Stopped> {
-        Err(Stopped)
-    }
+    fn stop_timer(&self, _: TaskId) {}
 
     async fn begin_cancel(&self, _: TaskId) -> Result<(), Stopped> {
         Err(Stopped)

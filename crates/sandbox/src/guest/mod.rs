@@ -20,6 +20,7 @@ mod link;
 mod memory;
 mod module;
 mod objects;
+mod old_races;
 mod random;
 mod run;
 mod stack;
@@ -80,6 +81,7 @@ struct Guest {
     /// The children whose cancels may not be acknowledged yet. See [`Guest::await_cancels`].
     cancelling: Vec<TaskId>,
     timers: timers::Timers,
+    old_races: old_races::OldRaces,
     writers: [Option<Box<dyn BlobSink>>; MAX_WRITERS],
     published: HashSet<String>,
     /// How many of the names that it has looked up did not exist.
@@ -121,6 +123,7 @@ impl Guest {
     }
 
     async fn monotonic_ns(&mut self) -> Result<u64> {
+        self.old_races.on_monotonic_reading();
         Ok(self.read_clock(ClockKind::Monotonic).as_nanos() as u64)
     }
 
@@ -137,7 +140,7 @@ impl Guest {
 
     async fn forbid_reuse(&mut self) -> Result<()> {
         self.host.taint();
-        Ok(())
+        Ok(self.old_races.on_timer_seen()?)
     }
 
     async fn panic(&mut self, message: String) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Decides what a guest's random bytes derive from. `journal/randomness.md` has the alternatives.
 //!
 //! Every attempt at a task draws the same bytes, so that a restarted parent spawns the same
-//! children. Tasks with other arguments draw other bytes, so that the ids which they make differ.
+//! children. A retry draws others, and so do its children, so that a failure by chance need not repeat. Tasks with other arguments draw other bytes, so that the ids which they make differ.
 //! The bytes derive from their job's secret, and a result that may hold them stays with its user.
 
 use blake3::OutputReader;
@@ -84,9 +84,10 @@ impl Guest {
 
     /// A job that began before format 11 has no secret, and must go on drawing what it drew then.
     fn secret_stream(&self, source: &impl Serialize) -> OutputReader {
-        match self.host.job_secret() {
-            secret if secret == JobSecret::default() => stream(source),
-            secret => stream(&(secret, source)),
+        match (self.host.job_secret(), self.host.salt()) {
+            (secret, _) if secret == JobSecret::default() => stream(source),
+            (secret, 0) => stream(&(secret, source)),
+            (secret, salt) => stream(&(secret, source, salt)),
         }
     }
 

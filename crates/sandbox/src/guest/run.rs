@@ -141,6 +141,7 @@ impl GuestRun {
             ended_bytes: 0,
             cancelling: Vec::new(),
             timers: Default::default(),
+            old_races: super::old_races::OldRaces::new(self.module.manifest().old_timers),
             writers: Default::default(),
             published: Default::default(),
             missed_count: 0,

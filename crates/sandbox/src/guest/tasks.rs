@@ -210,6 +210,7 @@ impl Guest {
         let child = self.handles.child(task)?;
         self.host.begin_cancel(child).await?;
         self.cancelling.push(child);
+        self.old_races.on_cancel();
         if self.cancelling.len() < CANCELS_AT_ONCE { Ok(()) } else { self.await_cancels().await }
     }
 
@@ -242,7 +243,9 @@ impl Guest {
                 // It may have been a timeout.
                 self.host.taint();
                 self.remove_timer(task)?;
+                self.old_races.on_timer_end(timeout_ns.is_none())?;
             } else {
+                self.old_races.on_task_end(&outcome)?;
                 self.handles.allow_recall(task, digest_of(&outcome));
             }
             let outcome = match outcome {

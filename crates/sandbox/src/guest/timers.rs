@@ -1,7 +1,7 @@
 //! A guest's timers, whose ends `wait` reports as it does those of tasks.
 //!
 //! A task that can join others may race them against a timer, and the log must decide that, so its timers are
-//! the ledger's. A leaf has nothing to race, and its timers run here.
+//! in its event history. A leaf has nothing to race, and its timers run here.
 
 use std::{
     collections::{BTreeSet, HashMap, hash_map::Entry},
@@ -30,7 +30,7 @@ pub(super) struct Timers {
 
 #[derive(Clone, Copy)]
 enum Timer {
-    /// The ledger runs it, and it is listed in `Timers::logged`.
+    /// The host runs it, and it is listed in `Timers::logged`.
     Logged(TaskId),
     /// It fires at this time since the guest started, and is listed in `Timers::local`.
     Local(Duration),
@@ -79,7 +79,7 @@ impl Guest {
         self.handles.memory.grow(TIMER_BYTES)?;
         let duration = Duration::from_nanos(duration_ns);
         if self.spec.caps.allows(Cap::Join) {
-            let timer = self.host.start_timer(duration).await?;
+            let timer = self.host.start_timer(duration)?;
             let id = self.timers.add(Timer::Logged(timer));
             self.timers.logged.insert(timer, id);
             return Ok(id);
@@ -97,7 +97,7 @@ impl Guest {
         match timer {
             Timer::Logged(timer) => {
                 self.timers.logged.remove(&timer);
-                self.host.stop_timer(timer)?;
+                self.host.stop_timer(timer);
             }
             Timer::Local(deadline) => _ = self.timers.local.remove(&(deadline, id)),
             Timer::Fired => {}

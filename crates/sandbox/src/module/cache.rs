@@ -30,7 +30,7 @@ const MAX_FILES: u64 = 1024;
 pub(super) const MAX_CODE_BYTES: u64 = MAX_CACHE_BYTES / 2;
 /// Raise this when the layout of a file changes, or the way in which modules are inspected, or
 /// rewritten before compiling.
-const FORMAT: u32 = 9;
+const FORMAT: u32 = 10;
 
 /// Where each field at the end of a file begins, counting back from that end.
 const USER_OFFSET: u64 = 40;

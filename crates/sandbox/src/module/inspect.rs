@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::LazyLock};
 
-use kiln_types::{Manifest, Refusal};
+use kiln_types::{Manifest, OldTimers, Refusal};
 use kiln_wasi::{FUNCTIONS, MODULE};
 use wasmparser::{
     CanonicalFunction::{Lift, Lower},
@@ -56,7 +56,7 @@ pub(crate) fn inspect(wasm: &[u8]) -> Result<Manifest, Refusal> {
         bad_module(format!("it does not fit {HOST_INTERFACE}: {}; {REBUILD}", cause.join(": ")))
     })?;
     let declared = manifest::parse(&summary.entrypoints, embedded::list(wasm)?)?;
-    Ok(Manifest { instance_bytes, wasi_imports, ..declared })
+    Ok(Manifest { instance_bytes, wasi_imports, old_timers: summary.old_timers(), ..declared })
 }
 
 pub(super) fn check_size(size_bytes: u64) -> Result<(), Refusal> {
@@ -65,6 +65,10 @@ pub(super) fn check_size(size_bytes: u64) -> Result<(), Refusal> {
     } else {
         Ok(())
     }
+}
+
+fn contains(bytes: &[u8], text: &str) -> bool {
+    memchr::memmem::find(bytes, text.as_bytes()).is_some()
 }
 
 /// What one pass over a valid module finds.
@@ -76,6 +80,10 @@ struct ModuleSummary<'a> {
     entrypoints: Vec<u8>,
     has_built_ins: bool,
     wasi_imports: BTreeSet<&'a str>,
+    host_imports: BTreeSet<&'a str>,
+    has_rust_bindings: bool,
+    has_ordered_races: bool,
+    has_shared_futures: bool,
 }
 
 impl<'a> ModuleSummary<'a> {
@@ -114,16 +122,44 @@ impl<'a> ModuleSummary<'a> {
                         let wasmparser::Import { module, name, .. } = import?;
                         if module == MODULE && FUNCTIONS.iter().any(|known| known.name == name) {
                             summary.wasi_imports.insert(name);
+                        } else if module == HOST_INTERFACE {
+                            summary.host_imports.insert(name);
                         }
                     }
                 }
-                Payload::CustomSection(section) if section.name() == manifest::SECTION => {
-                    summary.entrypoints.extend(section.data());
+                Payload::CustomSection(section) => {
+                    summary.note_custom(section.name(), section.data())
+                }
+                Payload::DataSection(segments) => {
+                    for segment in segments {
+                        // Its panics name their source file.
+                        summary.has_shared_futures |= contains(segment?.data, "future/shared.rs");
+                    }
                 }
                 _ => {}
             }
         }
         Ok(summary)
+    }
+
+    fn note_custom(&mut self, name: &str, data: &[u8]) {
+        match name {
+            manifest::SECTION => self.entrypoints.extend(data),
+            "producers" => self.has_rust_bindings |= contains(data, "wit-bindgen-rust"),
+            "kiln.ordered-races" => self.has_ordered_races = true,
+            _ => {}
+        }
+    }
+
+    fn old_timers(&self) -> Option<OldTimers> {
+        // Every Rust SDK has called `forbid-reuse` as a timer fires, and nowhere else.
+        let has_timers = self.has_rust_bindings && self.host_imports.contains("forbid-reuse");
+        (has_timers && !self.has_ordered_races).then(|| {
+            match self.host_imports.contains("start-timer") {
+                true => OldTimers::Format13 { has_shared: self.has_shared_futures },
+                false => OldTimers::Format12,
+            }
+        })
     }
 
     fn check(&self) -> Result<(), Refusal> {

@@ -154,6 +154,10 @@ impl Leader {
         if let Some(bulletin) = self.io.leaders.bulletin(self.io.shard) {
             self.sessions.order(node.id, Order::Bulletin(bulletin));
         }
+        // Their alarms may have rung while it had no session.
+        if !member.attempts.is_empty() {
+            self.sessions.order(node.id, Order::Clock(state.ledger.clock()));
+        }
         self.tell_scheduler(state, SchedulerEvent::NodeConnected { member, uptime });
         self.has_roster_changed = true;
 
@@ -267,7 +271,7 @@ impl Leader {
     }
 
     /// Tells the node when the task ends. A task that the ledger does not know is a child whose spawn
-    /// is still on its way, or a running timer, and a parent is told of those without asking.
+    /// is still on its way, and a parent is told of that without asking.
     fn watch(&mut self, state: &ShardState, node: NodeId, id: TaskId) {
         if state.ledger.end_of(id).is_some() {
             self.sessions.tell_ended(&state.ledger, node, id);

@@ -14,7 +14,7 @@ use kiln_ledger::{LedgerCommand, Submission};
 use kiln_protocol::{
     audit::{AuditEvent, Category},
     events::{Action, AttemptEvent},
-    session::{Hello, SessionId},
+    session::{Hello, SessionId, too_large_to_log},
 };
 use kiln_types::{AttemptId, HoldEpoch, Incarnation, JobId, NodeId, NodeRef, TaskId};
 use tokio::time::Instant;
@@ -139,7 +139,13 @@ impl Proposals {
         (self.began_unix + self.began.elapsed()).as_micros() as u64
     }
 
-    pub(super) fn propose(&mut self, commands: Vec<LedgerCommand>, then: AfterCommit) {
+    /// Commands that are too large for one entry of the log take several.
+    pub(super) fn propose(&mut self, mut commands: Vec<LedgerCommand>, then: AfterCommit) {
+        if commands.len() > 1 && too_large_to_log(&commands).is_some() {
+            let later = commands.split_off(commands.len() / 2);
+            self.propose(commands, AfterCommit::Nothing);
+            return self.propose(later, then);
+        }
         self.propose_change(StateChange::Ledger(commands), then);
     }
 
@@ -191,7 +197,8 @@ impl Proposals {
         commands: Vec<LedgerCommand>,
         then: AfterCommit,
     ) {
-        match looked_up.filter(|_| self.pending.is_empty()) {
+        match looked_up.filter(|_| self.pending.is_empty() && too_large_to_log(&commands).is_none())
+        {
             Some(task) => self.held = Some((task, self.enter(StateChange::Ledger(commands), then))),
             None => self.propose(commands, then),
         }

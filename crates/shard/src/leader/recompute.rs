@@ -16,6 +16,8 @@ use super::{AfterCommit, Proposals};
 const STALE_REPORTS_LAST: Duration = Duration::from_secs(10);
 /// How many attempts, of a minute each, a recomputation may spend waiting for that of an ancestor.
 const MAX_WAITS_FOR_ANCESTOR: u32 = 6;
+/// How long a recomputation may queue for a seat, if a task that waits for it has one of the same limit.
+const LONGEST_WAIT_FOR_A_HELD_SEAT: Duration = Duration::from_secs(20);
 
 /// For each live job, the writers whose packs it has been held up for under this leader. A task that
 /// is held up keeps asking, so a new leader soon knows them again.
@@ -56,7 +58,7 @@ pub(super) fn recover_all(
             |&id: &NodeId| ledger.roster().member(id).is_some_and(|it| it.liveness == Liveness::Up);
         let (writer, is_lost) = (missing.writer, !missing.silent.iter().any(is_up));
         let is_due = is_lost || call.stuck_attempt.is_some();
-        match (recompute(job, proposals, call.asker, writer, is_due), call.stuck_attempt) {
+        match (recompute(ledger, job, proposals, call.asker, writer, is_due), call.stuck_attempt) {
             // This repeats much more work, so it waits until the holders have had time to reboot.
             (None | Some(Recovery::Failed(_)), Some(number))
                 if is_lost && is_held_up && job.fresh_start_for(call.asker, writer).is_some() =>
@@ -81,8 +83,23 @@ fn may_be_waited_for(job: &Job, asker: TaskId, original: TaskId) -> bool {
         && repeated.any(|it| job.lineage(it.task).any(|it| it == original))
 }
 
+/// Whether the recomputation `id` has long queued for a seat that may be the very one which `asker` keeps taken.
+fn may_wait_for_askers_seat(
+    ledger: &Ledger,
+    job: &Job,
+    id: TaskId,
+    asker: TaskId,
+    unix_us: u64,
+) -> bool {
+    let Some(limit) = ledger.seats().awaited_by(id) else { return false };
+    let waited = Duration::from(job.activity.age(unix_us) - job.tasks[&id].history.spawned);
+    waited >= LONGEST_WAIT_FOR_A_HELD_SEAT
+        && job.lineage(asker).any(|it| job.tasks[&it].spec.options.seat() == Some(limit))
+}
+
 /// Starts a recomputation if one `is_due`. Returns `None` if there can be none.
 fn recompute(
+    ledger: &Ledger,
     job: &Job,
     proposals: &mut Proposals,
     asker: TaskId,
@@ -96,6 +113,9 @@ fn recompute(
             // The asker is the recomputation or is below it, and so would wait for itself.
             None if job.lineage(asker).any(|it| it == id) => return Some(Recovery::None),
             None if may_be_waited_for(job, asker, original) => return None,
+            None if may_wait_for_askers_seat(ledger, job, id, asker, proposals.unix_us()) => {
+                return None;
+            }
             None => return Some(Recovery::Pending),
             Some(Outcome::Failed(failure)) if next.is_none() => {
                 let (name, message) = (&spec.entrypoint, &failure.message);

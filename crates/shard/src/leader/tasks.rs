@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, mem};
 use kiln_ledger::{Effect, LedgerCommand};
 use kiln_protocol::{
     control::ControlOrder,
-    events::{Action, AttemptEvent},
+    events::{Action, AttemptEvent, Commands},
     session::{Order, SMALL_REPORT_BYTES, SessionId},
 };
 use kiln_scheduler::{Decision, SchedulerEvent};
@@ -29,9 +29,11 @@ impl Leader {
         state: &ShardState,
         node: NodeId,
         session: SessionId,
-        events: Vec<AttemptEvent>,
+        mut events: Vec<AttemptEvent>,
         through: u64,
     ) {
+        // Nodes do this too, but the leader must not depend on that. The task may then take some more tries to fail.
+        events.iter_mut().for_each(|it| _ = it.action.fail_if_too_large(Commands::default()));
         let (mut children, mut cancels, mut offers) = (Vec::new(), Vec::new(), Vec::new());
         for event in &events {
             self.ask_after_holders(state, event.action.receipts(), Some(node));
@@ -43,12 +45,14 @@ impl Leader {
             }
         }
         // The node holds back its next large report until it hears that this one has been applied.
-        // It also waits to begin a suspect's trial, or another task beside that.
+        // It also waits to begin a suspect's trial, or another task beside that, and to park a parent.
         let is_awaited = events
             .iter()
             .any(|it| it.action.commands().is_some() || matches!(it.action, Action::Return))
             || events.iter().any(|it| {
-                is_large_report(it) || matches!(it.action, Action::StandBy(_) | Action::HasCompany)
+                is_large_report(it)
+                    || matches!(it.action, Action::StandBy(_) | Action::HasCompany)
+                    || matches!(it.action, Action::SetAlarm(_) | Action::Record(_))
             });
         let applied =
             AppliedEvents { node, session, through, is_awaited, children, cancels, offers };
@@ -66,7 +70,8 @@ impl Leader {
         let ShardState { ledger, catalog, .. } = state;
         let has_lapsed = |AttemptEvent { attempt, action }: &&AttemptEvent| {
             // A child that exists has its spec already, as when a spawn is sent again.
-            let is_known = matches!(action, Action::Spawn(it) if ledger.task(it.child).is_some());
+            let has_spec = |child| ledger.task(child).is_some() && !ledger.awaits_spawn(child);
+            let is_known = matches!(action, Action::Spawn(it) if has_spec(it.child));
             action.held().is_some_and(|epoch| !self.proposals.is_in_time(catalog, epoch))
                 && !is_known
                 && ledger.is_live(*attempt)
@@ -98,6 +103,7 @@ impl Leader {
             Effect::NotifyParent { child, node } => {
                 self.sessions.tell_ended(ledger, node.id, child)
             }
+            Effect::Alarm(node) => self.sessions.order(node.id, Order::Clock(ledger.clock())),
             Effect::Ended(task) => {
                 self.counters.tasks_ended += 1;
                 self.measure_task(ledger, task);
@@ -212,7 +218,7 @@ impl Leader {
                 );
                 first_child.get_or_insert(spawn.child);
             } else {
-                has_only_spawns &= matches!(action, Action::Record(_));
+                has_only_spawns &= matches!(action, Action::Record(_) | Action::SetAlarm(_));
             }
         }
         first_child.filter(|&child| has_only_spawns && self.scheduler.is_awaiting_reuse(child))

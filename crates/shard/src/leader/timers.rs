@@ -1,4 +1,4 @@
-//! Gives the log an entry whenever a parent's timer is due. `ledger/timers.rs` fires it.
+//! Gives the log an entry whenever a task's alarm or a job's deadline is due. `ledger/alarms.rs` acts on it.
 
 use std::time::Duration;
 

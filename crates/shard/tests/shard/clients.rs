@@ -76,7 +76,10 @@ async fn a_cancel_of_a_large_job_is_acknowledged_only_once_all_of_it_has_ended()
     worker.offer_slots(0);
     (0..4).for_each(|batch| worker.spawn_many(root, spec(&batch.to_string()), 10_000));
     // With no live attempt in the job, the acknowledgement has no node to wait for.
-    worker.send_event(root, Action::Park { open_children: 40_000, others: Vec::new() });
+    worker.send_event(
+        root,
+        Action::Park { open_children: 40_000, others: Vec::new(), deadline: None },
+    );
     worker.stay_up(Duration::from_secs(1)).await;
     let waiting = async || rig.call(&GetRoster { shard: SHARD }).await.waiting;
     assert_eq!(waiting().await, 40_000);

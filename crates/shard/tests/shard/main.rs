@@ -32,4 +32,5 @@ mod sessions;
 mod sharing;
 mod starting;
 mod suspects;
+mod timers;
 mod waiting_writers;

@@ -5,7 +5,8 @@ use std::{cell::RefCell, time::Duration};
 use futures::{FutureExt, future::BoxFuture};
 use kiln_protocol::{
     Cancel, MissingPacks, Recompute,
-    events::{Action, AttemptReport, Spawn},
+    events::{Action, AttemptReport, Commands, Spawn},
+    settings::{ChangeSetting, Setting},
 };
 use kiln_types::{
     AttemptId, ClockKind, Home, Object, Outcome, PackId, Payload, Receipt, Stopped, WriterId,
@@ -15,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     node::{Node, join, payload, spawn, success},
-    rig::{Rig, spec, value},
+    rig::{Rig, SHARD, spec, value},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -139,7 +140,7 @@ async fn guest_with_races(attempt: &Attempt, number: usize) -> Result<Outcome, S
     match attempt.spec().entrypoint.as_str() {
         // Its first attempt is away until both of its children and its timer have ended.
         "timed_races" => {
-            let timer = attempt.start_timer(5 * SECOND).await?;
+            let timer = attempt.start_timer(5 * SECOND)?;
             let late = spawn(attempt, "takes_ten_seconds", payload(0), 1).await?[0];
             let in_time = spawn(attempt, "second", payload(0), 1).await?[0];
             if number == 1 {
@@ -184,9 +185,9 @@ async fn guest_with_races(attempt: &Attempt, number: usize) -> Result<Outcome, S
             attempt.sleep(attempt.spec().args.value.len() as u32 * SECOND / 5).await?
         }
         "timed_waits_for_a_timer" => {
-            let (began, timer) = (monotonic(attempt), attempt.start_timer(60 * SECOND).await?);
-            let stopped = attempt.start_timer(SECOND).await?;
-            attempt.stop_timer(stopped)?;
+            let (began, timer) = (monotonic(attempt), attempt.start_timer(60 * SECOND)?);
+            let stopped = attempt.start_timer(SECOND)?;
+            attempt.stop_timer(stopped);
             assert_eq!(attempt.wait(None).await?[0].0, timer);
             assert!((60 * SECOND..62 * SECOND).contains(&(monotonic(attempt) - began)));
         }
@@ -353,6 +354,31 @@ async fn an_early_recomputation_restarts_no_parent_until_a_task_misses_its_resul
     is_stuck(root, pack.writer()).await;
     is_stuck(again, input).await;
     assert_eq!(worker.stay_up(SECOND).await, [AttemptId { number: 2, ..root }]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recomputation_that_waits_for_its_readers_seat_gives_way_to_a_fresh_start() {
+    let (rig, writer) = (Rig::start().await, WriterId([6; 12]));
+    let setting = Setting::Limit { name: "bake".into(), seats: Some(1) };
+    rig.operator().call(&ChangeSetting { shard: SHARD, setting, version: 1 }).await.unwrap();
+    let (mut worker, mut bake) = (rig.worker().await, spec("bake"));
+    bake.options.labels.insert("needs:bake".into());
+    rig.submit(1, "root").await;
+    let (root, mut steps) = (worker.next_start().await, Vec::new());
+    for count in 1..=2 {
+        let step = Spawn::of(root.task.child(bake.hash(), count), bake.clone().into());
+        let commands = Commands { count: count.into(), hash: 0 };
+        worker.send_event(root, Action::Spawn(Spawn { commands, ..step }));
+        steps.extend(worker.stay_up(2 * SECOND).await);
+        let report = AttemptReport { writer: Some(writer), ..success(0).into() };
+        worker.send_event(steps[0], Action::Finish(report));
+    }
+    for (wait, starts) in [(10, None), (15, None), (1, Some(AttemptId { number: 2, ..root }))] {
+        let missing = vec![MissingPacks { writer, silent: Vec::new() }];
+        let (asker, stuck_attempt) = (steps[1].task, Some(steps[1].number));
+        rig.peer.call(&Recompute { asker, missing, stuck_attempt }).await.unwrap();
+        assert_eq!(worker.stay_up(wait * SECOND).await, Vec::from_iter(starts));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -304,6 +304,11 @@ impl Rig {
         node
     }
 
+    pub fn operator(&self) -> Leaders {
+        let network = self.hub.endpoint("operator", Role::Operator).network();
+        Leaders::new(network, vec![self.host.address()], self.peer.shard_count())
+    }
+
     pub fn new_node(&self, name: &str) -> Endpoint {
         self.hub.endpoint(name, Role::Node)
     }

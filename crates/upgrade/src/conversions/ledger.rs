@@ -43,6 +43,9 @@ pub(super) const CONVERSIONS: &[Conversion] = &[
     removed(13, "ShardState.format"),
     removed(13, "Ledger.rules"),
     removed(13, "Shortage.waiting_since"),
+    // Timers are in their parents' markers now. `ledger/upgrade.rs` wakes those that were waiting for one.
+    removed(14, "Job.timers"),
+    removed(14, "Task.running_timers"),
 ];
 
 /// Keeps what clients have been told: that their cancels hold, and that the forgotten tasks were cancelled.

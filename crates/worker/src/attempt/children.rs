@@ -1,4 +1,4 @@
-//! An attempt as a parent: it spawns other tasks and cancels them, and starts and stops timers.
+//! An attempt as a parent: it spawns other tasks, and cancels them.
 
 use std::{collections::BTreeMap, pin::Pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -29,7 +29,12 @@ impl Attempt {
     pub fn name_child(&self, spec: &Spec) -> TaskId {
         let child = self.child_ids.lock().next(spec.hash());
         // If it has diverged, it is stopped, and the spawn will say so.
-        _ = self.command(Command::Spawn(child), Unsent::Spawn);
+        let entrypoint = spec.entrypoint.clone();
+        _ = self.command(Command::Spawn(child), |commands| Unsent::Spawn {
+            child,
+            entrypoint,
+            commands,
+        });
         child
     }
 
@@ -57,11 +62,10 @@ impl Attempt {
     /// Queues a child for the ledger, which starts it or reattaches the parent to it.
     /// `OpenSession::send` in `worker/session/mod.rs` takes it from the outbox.
     pub fn spawn(&self, spawn: Spawn) -> Result<(), Stopped> {
-        let (child, mut spawn) = (spawn.child, Spawn { awake: self.awake(), ..spawn });
+        let mut spawn = Spawn { awake: self.awake(), ..spawn };
         let mut state = self.shared.state.lock();
         let at_wake = self.phases_at_wake().unwrap_or_default();
         spawn.phases = state.slots.phases(self.id).map(|total| PhaseMarks { at_wake, total });
-        state.await_task(self.id, child, Awaited::Child);
         state.send_spawn(self.id, spawn);
         self.check_live()
     }
@@ -71,27 +75,16 @@ impl Attempt {
         self.shared.state.lock().watch(self.id, task);
     }
 
-    /// Starts a timer in the ledger. [`Self::wait`] reports its end under the id that this returns.
-    pub async fn start_timer(&self, duration: Duration) -> Result<TaskId, Stopped> {
-        self.await_room_to_spawn().await?;
-        let event = |commands| Unsent::Event(Action::StartTimer { duration, commands });
-        // Its end cannot be missed, since it is awaited before the ledger hears of it.
-        let timer = self.history.lock().next_timer();
-        self.shared.state.lock().await_task(self.id, timer, Awaited::Timer);
-        self.command(Command::StartTimer(duration), event)?;
-        self.check_live().map(|()| timer)
+    /// Whether it has named a child that it has neither reserved nor given to [`Self::spawn`]. All that it has
+    /// done since waits behind that child.
+    pub fn is_held_up_by_a_child(&self) -> bool {
+        self.shared.state.lock().attempts.get(&self.id).is_some_and(|it| !it.unsent.is_empty())
     }
 
-    /// Stops a timer whose end [`Self::wait`] has not reported. It then never will.
-    pub fn stop_timer(&self, timer: TaskId) -> Result<(), Stopped> {
-        self.shared.state.lock().stop_awaiting(self.id, timer);
-        let event = |commands| Unsent::Event(Action::StopTimer { timer, commands });
-        self.command(Command::StopTimer(timer), event).map(drop)
-    }
-
-    /// How many of its events wait behind a child that has yet to be given to [`Self::spawn`].
-    pub fn unsent_count(&self) -> usize {
-        self.shared.state.lock().attempts.get(&self.id).map_or(0, |it| it.unsent.len())
+    /// Has the ledger [reserve](Action::Reserve) each such child. They may then be given to [`Self::spawn`]
+    /// in any order.
+    pub fn reserve_children(&self) {
+        self.shared.state.lock().reserve_children(self.id);
     }
 
     /// Asks the leader again for the outcome of a task that has ended.
@@ -163,7 +156,8 @@ impl Attempt {
         self.await_cancels(&[child]).await
     }
 
-    /// Queues the cancel of a child. Each child that it has named must have been given to [`Self::spawn`].
+    /// Queues the cancel of a child. Each child that it has named must have been reserved, or given to
+    /// [`Self::spawn`].
     pub fn begin_cancel(&self, child: TaskId) -> Result<(), Stopped> {
         let event = |commands| Unsent::Event(Action::Cancel { child, commands });
         self.command(Command::Cancel(child), event).map(drop)

@@ -17,14 +17,9 @@ use std::{
 use kiln_protocol::{
     MissingPacks, Recompute, Recovery,
     events::{Action, AttemptReport},
-    session::{
-        MAX_LOGGED_BYTES, QuotaTerms, RecomputeTarget, SMALL_REPORT_BYTES, Start, too_large_to_log,
-    },
+    session::{QuotaTerms, RecomputeTarget, SMALL_REPORT_BYTES, Start},
 };
-use kiln_types::{
-    AttemptId, Cap, ChildIds, Failure, FailureKind, Hint, Outcome, Phases, ShardId, Span, Spec,
-    Stopped, TaskId,
-};
+use kiln_types::{AttemptId, Cap, ChildIds, Hint, Phases, ShardId, Span, Spec, Stopped, TaskId};
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
@@ -62,6 +57,7 @@ pub struct Attempt {
     history: Mutex<EventHistory>,
     /// Whether it repeats commands, and has yet to make sure that the ledger has answered them all.
     has_unanswered_replay: AtomicBool,
+    salt: u32,
     earlier_misses: u32,
     first_miss: std::sync::OnceLock<Instant>,
     quota: QuotaTerms,
@@ -115,6 +111,7 @@ impl Attempt {
             job_reuses: start.job_reuses,
             job_rules: start.job_rules,
             job_secret: start.job_secret,
+            salt: start.salt,
             earlier_misses: start.misses,
             first_miss: std::sync::OnceLock::new(),
             quota: start.quota,
@@ -141,6 +138,11 @@ impl Attempt {
     /// Its task's id, or in a recomputation the original's. Its random bytes derive from that.
     pub fn original_task(&self) -> TaskId {
         self.recomputes().map_or(self.id.task, |original| original.task)
+    }
+
+    /// What makes its random bytes differ from those of earlier tries.
+    pub fn salt(&self) -> u32 {
+        self.salt
     }
 
     /// Reports missing packs to the job's leader. Returns the state of each one's recovery, or an
@@ -257,7 +259,7 @@ impl Attempt {
             let now = self.shared.config.clock.now();
             if lease.lets_start(now) {
                 self.check_live()?;
-                self.history.lock().start_clock(&lease.shard_clock(&*self.shared.config.clock));
+                self.history.lock().start_clock(&self.shard_clock());
                 let mut state = self.shared.state.lock();
                 state.attempts.get_mut(&self.id).ok_or(Stopped)?.started = true;
                 state.set_has_guest(self.id, true);
@@ -442,14 +444,6 @@ impl Attempt {
     pub fn finish(&self, mut report: AttemptReport) {
         if report.writer.is_some() {
             self.send_last_markers();
-        }
-        if let Some(size_bytes) = too_large_to_log(&report) {
-            let message = format!(
-                "the result and the published names take {size_bytes} bytes and the limit is \
-                 {MAX_LOGGED_BYTES}; put the objects in a tree"
-            );
-            report = Outcome::from(Failure::new(FailureKind::Misuse, message)).into();
-            self.taint();
         }
         report.is_tainted = self.is_tainted();
         (report.awake, report.phases_at_wake) = (self.awake(), self.phases_at_wake());

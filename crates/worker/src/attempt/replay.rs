@@ -1,12 +1,12 @@
 //! Passes all that a parent is told, and all that it does, through its [`EventHistory`].
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use kiln_protocol::{
     events::{Action, Commands, Markers},
     outcomes::GetMarkers,
 };
-use kiln_types::{Cap, ClockKind, Stopped, TryId};
+use kiln_types::{Cap, ClockKind, Stopped, TaskId, TryId};
 
 use super::Attempt;
 use crate::{
@@ -35,6 +35,24 @@ impl Attempt {
         let time = self.follow(|it| it.read(clock, now)).unwrap_or(now);
         self.send_markers_if_due(Duration::ZERO);
         time
+    }
+
+    /// Starts a timer, which counts from now. [`Self::wait`] reports its end under the id that this returns.
+    pub fn start_timer(&self, duration: Duration) -> Result<TaskId, Stopped> {
+        let shard_clock = *self.shard_clock().end();
+        let timer = self.follow(|it| it.start_timer(duration, shard_clock))?;
+        self.send_markers_if_due(Duration::ZERO);
+        self.check_live().map(|()| timer)
+    }
+
+    /// Stops a timer whose end [`Self::wait`] has not reported. It then never will.
+    pub fn stop_timer(&self, timer: TaskId) {
+        self.history.lock().stop_timer(timer);
+    }
+
+    /// The least and the most that its shard's clock can say now.
+    pub(super) fn shard_clock(&self) -> RangeInclusive<Duration> {
+        self.shared.lease(self.shard).shard_clock(&*self.shared.config.clock)
     }
 
     /// Like [`Self::sleep`], but leaves out what earlier attempts have slept here.
@@ -94,7 +112,7 @@ impl Attempt {
 
     /// Call this once the guest has returned, if anything will have to repeat its last steps exactly.
     pub(super) fn send_last_markers(&self) {
-        self.send_markers(|it| it.has_made_commands().then(|| it.take_markers())?);
+        self.send_markers(|it| it.has_begun().then(|| it.take_markers())?);
     }
 
     fn send_markers(&self, take: impl FnOnce(&mut EventHistory) -> Option<Markers>) {

@@ -1,7 +1,11 @@
-//! An attempt's waits. Each reports ends in the order of the log, and a replayed one reports the same
-//! ends as it did before.
+//! An attempt's waits. Each reports ends and timers in the order of their times, and a replayed one reports
+//! the same as it did before.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use kiln_protocol::outcomes::GetOutcomes;
 use kiln_types::{Outcome, Stopped, TaskId};
@@ -9,9 +13,9 @@ use tokio::time::{Instant, timeout};
 
 use super::Attempt;
 use crate::{
-    history::WaitAnswer,
+    history::{Timer, WaitAnswer},
     slots::AwayReason,
-    state::{HeardEnd, WorkerState},
+    state::{AttemptState, HeardEnd, WorkerState},
 };
 
 /// A parent that polls for its children and never waits could hold the only slot for ever. So after
@@ -27,48 +31,83 @@ impl Attempt {
     }
 
     /// Like [`Self::wait`], for a runner that gives children to [`Self::spawn`] some time after it has named
-    /// them. `await_sent` must return once it has given them all.
+    /// them. `await_sent` must return once it has given or reserved them all.
     pub async fn wait_once_sent<F: Future<Output = Result<(), Stopped>>>(
         &self,
         limit: Option<Duration>,
         await_sent: impl Fn() -> F,
     ) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
         if !self.keeps_history() {
-            return self.hear_live(limit).await.map(outcomes_of);
+            let (ends, timer_count) = self.hear_live(limit).await?;
+            return self.tell(ends, timer_count);
         }
         let left = limit.map(|limit| self.follow(|it| it.time_left(limit))).transpose()?;
         let is_poll = limit == Some(Duration::ZERO);
         // Sending children seals the packs of their arguments, and a recomputation must seal its packs where
         // the original did. So both send them at each wait, but for a poll that reports nothing.
-        let ends = match self.follow(|it| it.replay_wait(limit.is_some()))? {
+        let (ends, timer_count) = match self.follow(|it| it.replay_wait(limit.is_some()))? {
             WaitAnswer::Live => {
                 if !is_poll || self.has_unanswered_replay.load(Relaxed) {
                     await_sent().await?;
                 }
                 self.send_markers_if_due(left.unwrap_or(Duration::MAX));
-                let ends = self.hear_live(left).await?;
-                self.history.lock().record_wait(&Vec::from_iter(ends.iter().map(|it| it.number)));
-                if is_poll && !ends.is_empty() {
+                let (ends, timer_count) = self.hear_live(left).await?;
+                let numbers = Vec::from_iter(ends.iter().map(|it| it.number));
+                self.history.lock().record_wait(&numbers, timer_count);
+                if is_poll && ends.len() + timer_count > 0 {
                     await_sent().await?;
                 }
-                ends
+                (ends, timer_count)
             }
-            WaitAnswer::Nothing if is_poll || self.recomputes.is_none() => Vec::new(),
-            WaitAnswer::Nothing => await_sent().await.map(|()| Vec::new())?,
-            WaitAnswer::Ends { count, through } => {
-                if self.recomputes.is_some() {
+            WaitAnswer::Nothing if is_poll || self.recomputes.is_none() => (Vec::new(), 0),
+            WaitAnswer::Nothing => await_sent().await.map(|()| (Vec::new(), 0))?,
+            WaitAnswer::Ends { count, through, timer_count } => {
+                // A child that it is to hear of may be behind one whose arguments are slow to store.
+                if count > 0 || self.recomputes.is_some() {
                     await_sent().await?;
                 }
-                self.hear_again(count, through).await?
+                (self.hear_again(count, through).await?, timer_count)
             }
         };
-        let mut history = self.history.lock();
-        ends.iter().for_each(|it| history.note_heard(it.task, it.shard_clock));
-        Ok(outcomes_of(ends))
+        self.tell(ends, timer_count)
     }
 
-    /// Takes the ends that have come, once there is one or `limit` has passed.
-    async fn hear_live(&self, limit: Option<Duration>) -> Result<Vec<HeardEnd>, Stopped> {
+    /// Returns once a wait with this limit would have something to report, or would be over.
+    pub async fn until_news(&self, limit: Option<Duration>) {
+        let deadline = self.history.lock().next_deadline();
+        let to_timer = deadline.map(|it| it.saturating_sub(*self.shard_clock().start()));
+        let has_end = |state: &WorkerState| {
+            state.attempts.get(&self.id).is_none_or(|it| !it.ended.is_empty())
+        };
+        let patience = limit.into_iter().chain(to_timer).min().unwrap_or(Duration::MAX);
+        _ = timeout(patience, self.until_state(has_end)).await;
+    }
+
+    /// Merges ends with the earliest `timer_count` timers. A timer comes before a task that ended as it fell due.
+    fn tell(
+        &self,
+        ends: Vec<HeardEnd>,
+        timer_count: usize,
+    ) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
+        let timers = self.follow(|history| {
+            ends.last().inspect(|it| history.note_heard(it.shard_clock));
+            history.fire_timers(timer_count)
+        })?;
+        let fired = |timer: Timer| (timer.id, Outcome::Succeeded(Arc::default()));
+        let (mut told, mut timers) = (Vec::new(), VecDeque::from(timers));
+        for end in ends {
+            while let Some(timer) = timers.pop_front_if(|it| it.deadline <= end.shard_clock) {
+                told.push(fired(timer));
+            }
+            told.push((end.task, end.outcome));
+        }
+        told.extend(timers.into_iter().map(fired));
+        Ok(told)
+    }
+
+    /// Takes the ends that have come, and counts the timers that no other end can precede. It first waits until
+    /// there is one of either, or `limit` has passed.
+    async fn hear_live(&self, limit: Option<Duration>) -> Result<(Vec<HeardEnd>, usize), Stopped> {
         // The ends of children that it has found again come in the order of their spawns, so the earliest
         // is known only once all have come.
         if self.has_unanswered_replay.swap(false, Relaxed) {
@@ -76,14 +115,22 @@ impl Attempt {
         }
         self.without_slot(self.until_state(|it| it.has_ends_in_order(self.id))).await?;
         self.await_any(limit).await?;
-        // Its session may have changed meanwhile. Ends that come after this check have higher numbers.
-        let latest = |state: &WorkerState| {
-            state.has_ends_in_order(self.id).then(|| state.attempts.get(&self.id)?.ended.latest())
+        // Its session may have changed meanwhile. Ends that come after this check have higher numbers, and
+        // no earlier times.
+        let reach = |state: &WorkerState| {
+            let through = state.attempts.get(&self.id).and_then(|it| it.ended.latest());
+            state.has_ends_in_order(self.id).then(|| (through, state.ledger_clock(self.id)))
         };
-        match self.without_slot(self.until_found(latest)).await? {
-            Some(through) => self.collect(through).await,
-            None => self.check_live().map(|()| Vec::new()),
+        let (through, mut time) = self.without_slot(self.until_found(reach)).await?;
+        let mut ends = Vec::new();
+        if let Some(through) = through {
+            ends = self.collect(through).await?;
+            // Large outcomes are collected a few at a time.
+            let state = self.shared.state.lock();
+            let left = state.attempts.get(&self.id).and_then(|it| it.ended.earliest_time());
+            time = time.min(left.unwrap_or(time));
         }
+        self.check_live().map(|()| (ends, self.history.lock().count_timers_due_by(time)))
     }
 
     /// Takes the ends that this wait reported to an earlier attempt. They are on their way unless the guest has
@@ -108,25 +155,36 @@ impl Attempt {
         Ok(ends)
     }
 
-    /// Waits without a slot until the mailbox has an end, or `limit` has passed.
-    async fn await_any(&self, limit: Option<Duration>) -> Result<(), Stopped> {
-        let limit = if limit == Some(Duration::ZERO) { Some(self.polling_pause()) } else { limit };
+    /// Waits without a slot until the mailbox has an end, a timer may be reported, or `limit` has passed.
+    async fn await_any(&self, mut limit: Option<Duration>) -> Result<(), Stopped> {
+        let deadline = self.history.lock().next_deadline();
+        if deadline.is_some_and(|it| it <= *self.shard_clock().start()) {
+            // The timer has fired, and only the ledger can say whether a task ended first. Even a poll waits for that.
+            limit = None;
+        } else if limit == Some(Duration::ZERO) {
+            limit = Some(self.polling_pause());
+        }
         let has_outcome = |state: &WorkerState| {
             state.attempts.get(&self.id).is_none_or(|it| !it.ended.is_empty())
+                || deadline.is_some_and(|it| it <= state.ledger_clock(self.id))
         };
         if limit == Some(Duration::ZERO) || has_outcome(&self.shared.state.lock()) {
             return self.check_live();
         }
         let awaits_none = |state: &WorkerState| {
-            state.attempts.get(&self.id).is_some_and(|it| it.open.is_empty() && it.ended.is_empty())
+            let is_idle = |it: &AttemptState| it.open.is_empty() && it.ended.is_empty();
+            deadline.is_none() && state.attempts.get(&self.id).is_some_and(is_idle)
         };
         if let Some(limit) = limit.filter(|_| awaits_none(&self.shared.state.lock())) {
             return self.idle(limit).await;
         }
+        // A poll that has come this far may be parked too.
+        self.send_markers_if_due(limit.unwrap_or(Duration::MAX));
         self.release_slot(AwayReason::Waiting);
         let until_outcome = self.signal.until(|| {
             let mut state = self.shared.state.lock();
             if !has_outcome(&state) {
+                state.await_deadline(self.id, deadline);
                 state.begin_waiting(self.id, limit.is_some());
             }
             has_outcome(&state).then(|| state.slots.phases(self.id).unwrap_or_default())
@@ -139,7 +197,11 @@ impl Attempt {
             Some(limit) => _ = timeout(limit, until_outcome).await,
             None => until_outcome.await,
         }
-        self.shared.state.lock().stop_waiting(self.id);
+        {
+            let mut state = self.shared.state.lock();
+            state.stop_waiting(self.id);
+            state.await_deadline(self.id, None);
+        }
         self.checkpoint().await
     }
 
@@ -217,8 +279,4 @@ impl Attempt {
         *last_polling_pause = slot_time;
         POLLING_PAUSE
     }
-}
-
-fn outcomes_of(ends: Vec<HeardEnd>) -> Vec<(TaskId, Outcome)> {
-    ends.into_iter().map(|it| (it.task, it.outcome)).collect()
 }

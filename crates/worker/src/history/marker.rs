@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 /// part of the disk format. Numbers are given as changes, which takes a few bytes for most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Marker {
-    /// This many calls in a row told it nothing new: a wait reported no end, or a clock had not moved.
+    /// This many calls in a row told it nothing new: a wait reported no end, a clock had not moved,
+    /// or a timer began with the last.
     Unchanged(u32),
     /// A wait reported this many ends. The last had a number that was higher by `advance` than that of
     /// the last one before.
@@ -19,6 +20,10 @@ pub(super) enum Marker {
     Monotonic(i64),
     /// The same for the processor's clock.
     Processor(i64),
+    /// A timer began this many nanoseconds after the last, by the shard's clock.
+    TimerStart(i64),
+    /// A wait reported the earliest `timer_count` timers, and ends as for [`Self::Heard`], if `count` is not zero.
+    Fired { timer_count: u32, count: u32, advance: i64 },
 }
 
 impl Marker {

@@ -1,6 +1,7 @@
 //! The node's side of a parent's event history, which `ledger/event_history.rs` describes.
 //!
-//! A guest's spec decides all that it does, but for what its waits report and what its clocks say. An attempt
+//! A guest's spec decides all that it does, but for what its waits report, what its clocks say and
+//! when its timers begin. An attempt
 //! first *replays*: it gives the guest those answers from the markers that earlier attempts recorded. When
 //! the markers run out it is *live*: it gives real answers, and records them. They reach the ledger before
 //! any command that follows from them, so what a lost node had yet to send has changed nothing.
@@ -11,8 +12,9 @@ mod clock;
 mod marker;
 #[cfg(test)]
 mod tests;
+mod timers;
 
-use std::{collections::HashMap, mem, ops::RangeInclusive, time::Duration};
+use std::{mem, ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
 use kiln_protocol::{
@@ -23,9 +25,11 @@ use kiln_types::{ClockKind, TaskId, TryId};
 use serde::Serialize;
 use tokio::time::Instant;
 
+pub(crate) use self::timers::Timer;
 use self::{
     clock::{TaskClock, Ticks},
     marker::Marker,
+    timers::Timers,
 };
 
 /// A reading is sent within this time even if no command follows it. If it were lost, the next attempt would
@@ -43,8 +47,6 @@ pub(crate) struct Diverged;
 pub(crate) enum Command {
     Spawn(TaskId),
     Cancel(TaskId),
-    StartTimer(Duration),
-    StopTimer(TaskId),
 }
 
 /// What a wait must report.
@@ -52,8 +54,9 @@ pub(crate) enum Command {
 pub(crate) enum WaitAnswer {
     /// No end, as it did before.
     Nothing,
-    /// The `count` awaited ends whose numbers are at most `through`, as it did before.
-    Ends { count: usize, through: u64 },
+    /// The `count` awaited ends whose numbers are at most `through`, and the earliest `timer_count` timers, as
+    /// it did before.
+    Ends { count: usize, through: u64, timer_count: usize },
     /// Whatever ends have come. No earlier attempt has recorded this wait.
     Live,
 }
@@ -88,8 +91,7 @@ pub(crate) struct EventHistory {
     /// Whether the guest may read clocks, and the ledger has yet to be told when they began.
     owes_anchor: bool,
     ticks: Ticks,
-    /// For each running timer, the least that the monotonic clock may say once it has fired.
-    timer_ends: HashMap<TaskId, Duration>,
+    timers: Timers,
 }
 
 impl EventHistory {
@@ -112,7 +114,7 @@ impl EventHistory {
             clock: TaskClock::start(None, &(Duration::ZERO..=Duration::ZERO)),
             owes_anchor: has_clocks && replay.clock.is_none(),
             ticks: Ticks::new(),
-            timer_ends: HashMap::new(),
+            timers: Timers::default(),
         }
     }
 
@@ -133,6 +135,8 @@ impl EventHistory {
     /// Call this as the guest starts.
     pub(crate) fn start_clock(&mut self, shard_clock: &RangeInclusive<Duration>) {
         self.clock = TaskClock::start(self.anchor, shard_clock);
+        // The next attempt must count from here even if this one never reads the clock.
+        self.unsent_since = self.owes_anchor.then(Instant::now);
     }
 
     /// Whether an earlier attempt is known to have got further than this one has.
@@ -144,9 +148,57 @@ impl EventHistory {
         self.unchanged_ahead > 0 || !self.ahead.is_empty()
     }
 
-    /// The id of the timer that its next command would start.
-    pub(crate) fn next_timer(&self) -> TaskId {
-        self.of.timer(self.commands.count + 1)
+    /// Starts a timer while the shard's clock says at most `shard_clock`, unless an earlier attempt has started it.
+    pub(crate) fn start_timer(
+        &mut self,
+        duration: Duration,
+        shard_clock: Duration,
+    ) -> Result<TaskId, Diverged> {
+        let latest = self.timers.latest_start;
+        let latest_ns = latest.unwrap_or_default().as_nanos() as i64;
+        let start = match self.replay()? {
+            Some(Marker::TimerStart(change_ns)) => {
+                Duration::from_nanos(latest_ns.wrapping_add(change_ns) as u64)
+            }
+            Some(Marker::Unchanged(_)) => latest.ok_or(Diverged)?,
+            Some(_) => return Err(Diverged),
+            None => {
+                let start = self.timers.start_for(shard_clock);
+                match latest == Some(start) {
+                    true => self.record_unchanged(),
+                    false => self.record(Marker::TimerStart(start.as_nanos() as i64 - latest_ns)),
+                }
+                self.unsent_since.get_or_insert_with(Instant::now);
+                start
+            }
+        };
+        self.ticks.note_progress();
+        Ok(self.timers.start(self.of, start, self.reading(ClockKind::Monotonic), duration))
+    }
+
+    pub(crate) fn stop_timer(&mut self, timer: TaskId) {
+        self.timers.stop(timer);
+    }
+
+    /// When its earliest timer is due, by the shard's clock.
+    pub(crate) fn next_deadline(&self) -> Option<Duration> {
+        self.timers.next_deadline()
+    }
+
+    pub(crate) fn count_timers_due_by(&self, shard_clock: Duration) -> usize {
+        self.timers.count_due_by(shard_clock)
+    }
+
+    /// Takes the earliest timers, which the guest is about to hear of, whether that is replayed or live.
+    pub(crate) fn fire_timers(&mut self, count: usize) -> Result<Vec<Timer>, Diverged> {
+        let fire = |_| {
+            let timer = self.timers.take_earliest().ok_or(Diverged)?;
+            self.clock.catch_up_to_shard(timer.deadline);
+            // The leader's clock may run faster than this node's.
+            self.clock.catch_up_to(timer.least_reading);
+            Ok(timer)
+        };
+        (0..count).map(fire).collect()
     }
 
     /// Adds a command to the running hash, which the ledger checks.
@@ -159,14 +211,6 @@ impl EventHistory {
         let hash = blake3::hash(encoded.expect("a command is short"));
         let hash = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
         self.commands = Commands { count: self.commands.count + 1, hash };
-        match command {
-            Command::StartTimer(duration) => {
-                let end = self.reading(ClockKind::Monotonic).saturating_add(duration);
-                self.timer_ends.insert(self.of.timer(self.commands.count), end);
-            }
-            Command::StopTimer(timer) => _ = self.timer_ends.remove(&timer),
-            Command::Spawn(_) | Command::Cancel(_) => {}
-        }
         self.ticks.note_progress();
         self.has_new_command = true;
         Ok(self.commands)
@@ -216,27 +260,36 @@ impl EventHistory {
             Some(Marker::Unchanged(_)) if has_limit => Ok(WaitAnswer::Nothing),
             Some(Marker::Heard { count, advance }) => {
                 self.last_heard = self.last_heard.wrapping_add_signed(advance);
-                Ok(WaitAnswer::Ends { count: count as usize, through: self.last_heard })
+                Ok(WaitAnswer::Ends {
+                    count: count as usize,
+                    through: self.last_heard,
+                    timer_count: 0,
+                })
+            }
+            Some(Marker::Fired { timer_count, count, advance }) => {
+                self.last_heard = self.last_heard.wrapping_add_signed(advance);
+                let (count, timer_count) = (count as usize, timer_count as usize);
+                Ok(WaitAnswer::Ends { count, through: self.last_heard, timer_count })
             }
             Some(_) => Err(Diverged),
         }
     }
 
-    /// Records the numbers of the ends that a live wait reports, in order.
-    pub(crate) fn record_wait(&mut self, numbers: &[u64]) {
-        let Some(&through) = numbers.last() else { return self.record_unchanged() };
+    /// Records the numbers of the ends that a live wait reports, in order, and how many timers it reports.
+    pub(crate) fn record_wait(&mut self, numbers: &[u64], timer_count: usize) {
+        let through = numbers.last().copied().unwrap_or(self.last_heard);
         let advance = through.wrapping_sub(mem::replace(&mut self.last_heard, through)) as i64;
-        self.record(Marker::Heard { count: numbers.len() as u32, advance });
+        match (numbers.len() as u32, timer_count as u32) {
+            (0, 0) => return self.record_unchanged(),
+            (count, 0) => self.record(Marker::Heard { count, advance }),
+            (count, timer_count) => self.record(Marker::Fired { timer_count, count, advance }),
+        }
         self.ticks.note_progress();
     }
 
-    /// Notes an end that the guest is about to hear of, whether that is replayed or live.
-    pub(crate) fn note_heard(&mut self, id: TaskId, shard_clock: Duration) {
+    /// Notes the time of an end that the guest is about to hear of, whether that is replayed or live.
+    pub(crate) fn note_heard(&mut self, shard_clock: Duration) {
         self.clock.catch_up_to_shard(shard_clock);
-        // The leader's clock may run faster than this node's.
-        if let Some(end) = self.timer_ends.remove(&id) {
-            self.clock.catch_up_to(end);
-        }
     }
 
     fn reading(&self, clock: ClockKind) -> Duration {
@@ -287,16 +340,15 @@ impl EventHistory {
     }
 
     fn is_sending_due(&self, time: Duration) -> bool {
-        // Until its first command, a parent can start again from nothing, as a leaf does.
-        let has_begun = self.commands.count > 0 || self.sent_bytes > 0;
         let is_late = |since: Instant| {
             self.has_new_command || since.elapsed().saturating_add(time) >= SEND_READINGS_WITHIN
         };
-        self.unsent.len() >= MAX_UNSENT_BYTES || has_begun && self.unsent_since.is_some_and(is_late)
+        self.unsent.len() >= MAX_UNSENT_BYTES || self.unsent_since.is_some_and(is_late)
     }
 
-    pub(crate) fn has_made_commands(&self) -> bool {
-        self.commands.count > 0
+    /// Whether the ledger has been sent any of it.
+    pub(crate) fn has_begun(&self) -> bool {
+        self.commands.count > 0 || self.sent_bytes > 0
     }
 
     /// Takes the markers, if they must be sent before the guest is out of reach for `time`.

@@ -492,6 +492,7 @@ impl<'a> OpenSession<'a> {
                     state.evict();
                 }
                 Order::AppliedEarlier(through) => _ = state.outbox(shard).on_applied(through),
+                Order::Clock(clock) => state.on_ledger_clock(shard, clock),
                 Order::Ended { task, number, clock, outcome, is_tainted } => {
                     state.on_ended(shard, task, number, clock, outcome.as_ref(), is_tainted)
                 }

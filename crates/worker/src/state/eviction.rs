@@ -73,14 +73,14 @@ impl AttemptState {
 
     /// Whether it waits for a task, and not only for timers.
     pub(crate) fn waits_for_tasks(&self) -> bool {
-        self.waits_without_timer() && self.open.values().any(|&it| it != Awaited::Timer)
+        self.waits_without_timer() && !self.open.is_empty()
     }
 }
 
 impl WorkerState {
     pub(crate) fn begin_waiting(&mut self, id: AttemptId, has_timer: bool) {
         let Some(record) = self.attempts.get_mut(&id) else { return };
-        if record.waiting.is_none() && !record.open.is_empty() {
+        if record.waiting.is_none() && record.awaits_any() {
             self.waiting_parents.arrivals += 1;
             record.waiting = Some(WaitState { position: self.waiting_parents.arrivals, has_timer });
             let WaitingParents { timed, cheap, arrivals, .. } = &mut self.waiting_parents;
@@ -123,13 +123,14 @@ impl WorkerState {
     }
 
     /// The event that parks the attempt, if it can be parked. The ledger wakes a task
-    /// for its timers, but knows nothing of a wait's timeout.
+    /// for its timers, but knows nothing of a wait's timeout, and cannot send a reserved child.
     pub(crate) fn park_action(&self, id: AttemptId) -> Option<Action> {
-        let open = &self.attempts.get(&id).filter(|record| record.waits_without_timer())?.open;
+        let may_park = |it: &&AttemptState| it.waits_without_timer() && it.reserved.is_empty();
+        let AttemptState { open, deadline, .. } = self.attempts.get(&id).filter(may_park)?;
         let others: Vec<_> =
             open.iter().filter(|it| *it.1 != Awaited::Child).map(|it| *it.0).collect();
         let open_children = (open.len() - others.len()) as u32;
-        Some(Action::Park { open_children, others })
+        Some(Action::Park { open_children, others, deadline: *deadline })
     }
 
     /// The next parent to evict, if there are too many. A parent whose spawns or watches are

@@ -14,24 +14,27 @@ const ENTRY_BYTES: usize = 160;
 /// How far ahead to look for outcomes to fetch together.
 const FETCH_ENTRIES: usize = 1024;
 
-/// The end of a task or a timer, with its place in the log's order.
+/// The end of a task, with its place in the log's order.
 pub(crate) struct HeardEnd {
     pub(crate) number: u64,
     pub(crate) task: TaskId,
     pub(crate) outcome: Outcome,
-    /// The shard's clock has got this far since the end.
+    /// What the shard's clock said at the end.
     pub(crate) shard_clock: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct Mailbox {
     /// By the numbers of their ends.
-    entries: BTreeMap<u64, (TaskId, Option<Outcome>)>,
-    /// The number of each entry.
-    numbers: BTreeMap<TaskId, u64>,
+    entries: BTreeMap<u64, Entry>,
     kept_bytes: usize,
-    /// The latest reading of the shard's clock that has come with an end.
+}
+
+struct Entry {
+    task: TaskId,
     shard_clock: Duration,
+    /// `None` if it must be fetched.
+    outcome: Option<Outcome>,
 }
 
 impl Mailbox {
@@ -41,6 +44,11 @@ impl Mailbox {
 
     pub(crate) fn earliest(&self) -> Option<u64> {
         self.entries.keys().next().copied()
+    }
+
+    /// When the earliest of its tasks ended, by the shard's clock.
+    pub(crate) fn earliest_time(&self) -> Option<Duration> {
+        self.entries.values().next().map(|it| it.shard_clock)
     }
 
     pub(crate) fn latest(&self) -> Option<u64> {
@@ -58,29 +66,22 @@ impl Mailbox {
         shard_clock: Duration,
         outcome: Option<&Outcome>,
     ) {
-        self.shard_clock = self.shard_clock.max(shard_clock);
         let has_room = self.kept_bytes < MAX_KEPT_BYTES;
         let outcome = outcome.filter(|it| has_room || it.size_bytes() <= SMALL_OUTCOME_BYTES);
         self.kept_bytes += outcome.map_or(0, Outcome::size_bytes);
-        self.numbers.insert(task, number);
-        let other = self.entries.insert(number, (task, outcome.cloned()));
+        let other =
+            self.entries.insert(number, Entry { task, shard_clock, outcome: outcome.cloned() });
         debug_assert!(other.is_none(), "two ends of one job have the number {number}");
-    }
-
-    /// Drops the end of a timer that has been stopped, if it has come.
-    pub(crate) fn remove(&mut self, task: TaskId) {
-        let entry = self.numbers.remove(&task).and_then(|number| self.entries.remove(&number));
-        self.kept_bytes -= entry.and_then(|it| it.1).map_or(0, |it| it.size_bytes());
     }
 
     /// The tasks whose outcomes to fetch, if nothing can be collected without that.
     pub(crate) fn to_fetch(&self, through: u64) -> Vec<TaskId> {
         let mut ahead =
             self.entries.range(..=through).map(|it| it.1).take(FETCH_ENTRIES).peekable();
-        if ahead.peek().is_some_and(|(_, outcome)| outcome.is_some()) {
+        if ahead.peek().is_some_and(|it| it.outcome.is_some()) {
             return Vec::new();
         }
-        ahead.filter(|(_, outcome)| outcome.is_none()).map(|&(task, _)| task).collect()
+        ahead.filter(|it| it.outcome.is_none()).map(|it| it.task).collect()
     }
 
     /// Removes the earliest entries, until it passes `through` or reaches one whose outcome is neither kept
@@ -92,16 +93,11 @@ impl Mailbox {
     ) -> Vec<HeardEnd> {
         let mut collected = Vec::new();
         while let Some(mut entry) = self.entries.first_entry().filter(|it| *it.key() <= through) {
-            let (number, (task, kept)) = (*entry.key(), entry.get_mut());
+            let (number, Entry { task, shard_clock, outcome: kept }) =
+                (*entry.key(), entry.get_mut());
             self.kept_bytes -= kept.as_ref().map_or(0, Outcome::size_bytes);
             let Some(outcome) = kept.take().or_else(|| fetched.remove(task)) else { break };
-            self.numbers.remove(task);
-            collected.push(HeardEnd {
-                number,
-                task: *task,
-                outcome,
-                shard_clock: self.shard_clock,
-            });
+            collected.push(HeardEnd { number, task: *task, outcome, shard_clock: *shard_clock });
             entry.remove();
         }
         collected

@@ -48,7 +48,7 @@ impl AttemptState {
 
     /// Whether it waits for other tasks, or will once it has caught up with an earlier attempt.
     pub(super) fn has_open_tasks(&self) -> bool {
-        self.is_catching_up || !self.open.is_empty()
+        self.is_catching_up || self.awaits_any()
     }
 }
 

@@ -1,5 +1,6 @@
 //! The worker's mutable state: its attempts, its slots and its outbox for each shard.
 
+mod alarms;
 mod bulk_window;
 mod eviction;
 mod lock;
@@ -97,12 +98,18 @@ pub(crate) struct AttemptState {
     pub(crate) is_tainted: bool,
     /// Whom to tell if its outcome is accepted.
     pub(crate) on_accepted: Vec<oneshot::Sender<()>>,
-    /// The tasks and timers that it waits for.
+    /// The tasks that it waits for.
     pub(crate) open: BTreeMap<TaskId, Awaited>,
+    /// While it waits, when its earliest timer is due by the shard's clock.
+    deadline: Option<Duration>,
+    /// The time for which it has set its task's alarm, until that has come.
+    alarm: Option<Duration>,
     /// Outcomes that it has not collected.
     pub(crate) ended: Mailbox,
     /// Its events that wait behind a child which has yet to be sent.
     pub(crate) unsent: VecDeque<Unsent>,
+    /// The children that it has reserved and has yet to send, each with its commands up to that spawn.
+    reserved: BTreeMap<TaskId, Commands>,
     /// The commands that have reached the outbox.
     pub(crate) commands: Commands,
     /// The outbox's sequence numbers for its latest event, command and watch.
@@ -120,7 +127,13 @@ pub(crate) enum Awaited {
     Child,
     /// A task from its arguments.
     Given,
-    Timer,
+}
+
+impl AttemptState {
+    /// Whether it waits for a task or a timer.
+    pub(crate) fn awaits_any(&self) -> bool {
+        !self.open.is_empty() || self.deadline.is_some()
+    }
 }
 
 impl WorkerState {
@@ -236,6 +249,9 @@ impl WorkerState {
             is_tainted: false,
             on_accepted: Vec::new(),
             open: BTreeMap::new(),
+            deadline: None,
+            alarm: None,
+            reserved: BTreeMap::new(),
             ended: Mailbox::default(),
             unsent: VecDeque::new(),
             commands: Commands::default(),
@@ -255,11 +271,14 @@ impl WorkerState {
         signal
     }
 
-    /// Queues an event for the ledger, unless the attempt has been stopped.
-    pub(crate) fn send_event(&mut self, id: AttemptId, action: Action) {
+    /// Queues an event for the ledger, unless the attempt has been stopped. One that is too large fails its task.
+    pub(crate) fn send_event(&mut self, id: AttemptId, mut action: Action) {
         let shard = self.shard_of(id);
-        if let Some(record) = self.attempts.get_mut(&id) {
-            record.last_event = self.outboxes[usize::from(shard.0)].push(id, record.user, action);
+        let Some(record) = self.attempts.get_mut(&id) else { return };
+        let has_failed = action.fail_if_too_large(record.commands);
+        record.last_event = self.outboxes[usize::from(shard.0)].push(id, record.user, action);
+        if has_failed {
+            self.stop(id);
         }
     }
 
@@ -274,7 +293,11 @@ impl WorkerState {
     /// has been told of every such task that had already ended.
     pub(crate) fn is_caught_up(&self, id: AttemptId) -> bool {
         let applied = self.outboxes[usize::from(self.shard_of(id).0)].applied;
-        self.has_all_answers(id) && self.attempts.get(&id).is_none_or(|it| it.last_event <= applied)
+        self.has_all_answers(id)
+            && self
+                .attempts
+                .get(&id)
+                .is_none_or(|it| it.last_event <= applied && it.reserved.is_empty())
     }
 
     /// Queues the attempt's last event, and stops it.
@@ -297,6 +320,7 @@ impl WorkerState {
         self.slots.withdraw(id);
         let outbox = self.outbox_of(id);
         outbox.cancelling.retain(|(parent, _), _| *parent != id);
+        record.alarm.inspect(|&time| _ = outbox.alarms.remove(&(time, id)));
         record.open.keys().for_each(|&task| outbox.forget_waiter(task, id));
         self.load_changed();
     }
@@ -310,19 +334,6 @@ impl WorkerState {
         }
         if record.open.insert(task, kind).is_none() {
             self.outbox_of(id).awaited.entry(task).or_default().insert(id);
-        }
-    }
-
-    /// Undoes [`Self::await_task`], even if the end is in the attempt's mailbox already.
-    pub(crate) fn stop_awaiting(&mut self, id: AttemptId, task: TaskId) {
-        self.outbox_of(id).forget_waiter(task, id);
-        let is_idle = self.resize(id, |record| {
-            record.open.remove(&task);
-            record.ended.remove(task);
-            record.open.is_empty()
-        });
-        if is_idle == Some(true) {
-            self.slots.set_is_parent(id, false);
         }
     }
 
@@ -348,6 +359,7 @@ impl WorkerState {
             record.signal.wake();
             self.resize(id, |record| record.ended.push(number, task, shard_clock, outcome));
         }
+        self.on_ledger_clock(shard, shard_clock);
     }
 
     /// An acknowledgement counts only for the attempt that asked. If that one had been fenced, its
@@ -385,7 +397,7 @@ impl WorkerState {
         }
         self.load_changed();
         let computes = |id| self.slots.has_computed_for(id, PARENT_COMPUTES_AFTER);
-        self.attempts.iter().any(|(&id, record)| record.open.is_empty() || computes(id))
+        self.attempts.iter().any(|(&id, record)| !record.awaits_any() || computes(id))
     }
 
     /// Closes the slots and releases every attempt. Returns true once they were closed by an

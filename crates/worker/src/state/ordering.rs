@@ -3,17 +3,22 @@
 //!
 //! A child is sent only once its arguments are stored, and the guest goes on meanwhile. Whatever it does next
 //! waits here behind that child, so the ledger always has a beginning of the try's history, with no gaps.
+//! If that takes long, the child is reserved instead (`ledger/reservations.rs`).
 
 use kiln_protocol::events::{Action, Commands, Spawn};
-use kiln_types::AttemptId;
+use kiln_types::{AttemptId, TaskId};
 
-use super::WorkerState;
+use super::{Awaited, WorkerState};
 
 /// A part of an event history that has not reached the outbox.
 #[expect(clippy::large_enum_variant, reason = "nearly every place becomes an event")]
 pub(crate) enum Unsent {
     /// The place of a child that has been named, with the commands up to its spawn.
-    Spawn(Commands),
+    Spawn {
+        child: TaskId,
+        entrypoint: String,
+        commands: Commands,
+    },
     Event(Action),
 }
 
@@ -23,14 +28,35 @@ impl WorkerState {
         self.send_ready(id);
     }
 
-    /// Sends the earliest child that the attempt has named, and what was waiting behind it.
+    /// Sends a child that has been reserved, or else the earliest that the attempt has named, and what was
+    /// waiting behind that.
     pub(crate) fn send_spawn(&mut self, id: AttemptId, spawn: Spawn) {
-        let Some(record) = self.attempts.get_mut(&id) else { return };
-        let Some(place @ &mut Unsent::Spawn(commands)) = record.unsent.front_mut() else {
+        let (Some(record), child) = (self.attempts.get_mut(&id), spawn.child) else { return };
+        if let Some(commands) = record.reserved.remove(&child) {
+            return self.send_event(id, Action::Spawn(Spawn { commands, ..spawn }));
+        }
+        let Some(place @ &mut Unsent::Spawn { commands, .. }) = record.unsent.front_mut() else {
             panic!("{id} spawns a child that it has not named");
         };
         *place = Unsent::Event(Action::Spawn(Spawn { commands, ..spawn }));
+        self.await_task(id, child, Awaited::Child);
         self.send_ready(id);
+    }
+
+    /// Sends all that waits here, with a reservation in place of each child.
+    pub(crate) fn reserve_children(&mut self, id: AttemptId) {
+        while let Some(record) = self.attempts.get_mut(&id)
+            && let Some(Unsent::Spawn { child, entrypoint, commands }) = record.unsent.pop_front()
+        {
+            record.reserved.insert(child, commands);
+            record.unsent.push_front(Unsent::Event(Action::Reserve {
+                child,
+                entrypoint,
+                commands,
+            }));
+            self.await_task(id, child, Awaited::Child);
+            self.send_ready(id);
+        }
     }
 
     fn send_ready(&mut self, id: AttemptId) {
@@ -39,10 +65,9 @@ impl WorkerState {
             && let Some(Unsent::Event(action)) = record.unsent.pop_front_if(is_ready)
         {
             let commands = action.commands();
-            record.commands = commands.unwrap_or(record.commands);
             self.send_event(id, action);
-            if commands.is_some() {
-                self.attempts.entry(id).and_modify(|it| it.last_command = it.last_event);
+            if let (Some(commands), Some(record)) = (commands, self.attempts.get_mut(&id)) {
+                (record.commands, record.last_command) = (commands, record.last_event);
             }
         }
     }

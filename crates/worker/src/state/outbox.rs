@@ -61,6 +61,10 @@ pub(crate) struct ShardOutbox {
     timed: Option<(u64, Instant)>,
     /// For each task that has not ended, the attempts here that wait for it.
     pub(crate) awaited: BTreeMap<TaskId, BTreeSet<AttemptId>>,
+    /// The latest reading of the ledger's clock that a leader has sent.
+    pub(super) ledger_clock: Duration,
+    /// The alarms that the attempts here have set for later times.
+    pub(super) alarms: BTreeSet<(Duration, AttemptId)>,
     unsent_watches: Vec<TaskId>,
     /// The number of the latest watch, and of the latest that a leader has answered.
     watches: u64,

@@ -52,6 +52,7 @@ fn start_of(user: u8) -> Start {
         job_secret: Default::default(),
         quota: Default::default(),
         replay: kiln_protocol::session::Replay::empty(attempt.task),
+        salt: 0,
         misses: 0,
         reserved_memory_bytes: 0,
         suspicion: None,

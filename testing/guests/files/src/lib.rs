@@ -241,3 +241,13 @@ async fn wrap_file(tree: Tree, path: String) -> Result<Tree> {
 async fn read_wrapped_file(tree: Tree, path: String) -> Result<usize> {
     Ok(wrap_file(tree, path).await?.file("deep/file").await?.bytes().await?.len())
 }
+
+/// Succeeds in one try out of four.
+#[cfg(target_family = "wasm")]
+#[kiln::task(retries = 200)]
+async fn fail_by_chance(_round: u32) -> Result<()> {
+    match new_id() % 4 {
+        0 => Ok(()),
+        _ => kiln::bail!("bad luck"),
+    }
+}

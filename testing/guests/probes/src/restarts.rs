@@ -74,3 +74,23 @@ async fn spawn_with_readings(count: u32) -> Result<()> {
 async fn retry_a_step() -> Result<()> {
     crate::clocks::timer(1_000_000).await.map(drop)
 }
+
+#[kiln::task]
+async fn take(_blob: kiln::Blob) {}
+
+/// Once it has passed a node with the label `gate`, this spawns a child with a new blob. It then times an earlier
+/// child out, cancels that, and joins a later one. It joins the child with the blob only if it `waits`.
+#[kiln::task(caps(spawn, clock, write))]
+async fn go_past_a_spawn(waits: bool) -> Result<u64> {
+    crate::nothing().label("gate").await?;
+    let endless = kiln::spawn(crate::clocks::timer(1_000_000));
+    let blob = kiln::Blob::from_bytes(&now_us().to_le_bytes().repeat(20_000))?;
+    let slow = kiln::spawn(take(blob));
+    select(endless.clone(), time::timer(Duration::from_millis(10))).await;
+    endless.cancel();
+    let sum = crate::add(1, 2).await?;
+    if waits {
+        slow.await?;
+    }
+    Ok(sum)
+}

@@ -202,9 +202,9 @@ impl SimGuest {
         if self.per_try_rng.random_bool(0.2) {
             let patience = some_time(&mut self.per_try_rng, 0.3);
             if self.per_try_rng.random() {
-                let timer = self.start_timer(patience).await?;
+                let timer = self.start_timer(patience)?;
                 self.collect(None).await?;
-                self.stop_timer(timer)?;
+                self.stop_timer(timer);
             } else {
                 self.collect(Some(patience)).await?;
             }
@@ -245,10 +245,10 @@ impl SimGuest {
         self.attempt.cancel(child).await.map(|()| acknowledged())
     }
 
-    pub(super) async fn start_timer(&mut self, duration: Duration) -> Result<TaskId, Stopped> {
+    pub(super) fn start_timer(&mut self, duration: Duration) -> Result<TaskId, Stopped> {
         let due = now() + duration;
         self.note_step(Step::StartTimer(duration));
-        let timer = self.attempt.start_timer(duration).await?;
+        let timer = self.attempt.start_timer(duration)?;
         let mut record = self.host.history.lock();
         record.timers.entry(timer).and_modify(|it| *it = due.min(*it)).or_insert(due);
         self.open.insert(timer);
@@ -256,12 +256,11 @@ impl SimGuest {
     }
 
     /// Does nothing if it has heard that the timer has fired.
-    pub(super) fn stop_timer(&mut self, timer: TaskId) -> Result<(), Stopped> {
-        if !self.open.remove(&timer) {
-            return Ok(());
+    pub(super) fn stop_timer(&mut self, timer: TaskId) {
+        if self.open.remove(&timer) {
+            self.note_step(Step::StopTimer(timer));
+            self.attempt.stop_timer(timer);
         }
-        self.note_step(Step::StopTimer(timer));
-        self.attempt.stop_timer(timer)
     }
 
     pub(super) fn read_clock(&self, clock: ClockKind) -> Duration {

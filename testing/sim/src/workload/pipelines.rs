@@ -152,7 +152,7 @@ impl<'a> Release<'a> {
 
     async fn follow_branches_until_timer(&mut self, time: Duration) -> Result<(), Stopped> {
         let began = self.guest.read_clock(ClockKind::Monotonic);
-        let timer = self.guest.start_timer(time).await?;
+        let timer = self.guest.start_timer(time)?;
         while !self.outcomes.contains_key(&timer) {
             self.follow_branches(None).await?;
         }

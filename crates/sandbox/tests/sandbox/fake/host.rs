@@ -209,7 +209,7 @@ impl Host for FakeHost {
         Ok(ended)
     }
 
-    async fn start_timer(&self, duration: Duration) -> Result<TaskId, Stopped> {
+    fn start_timer(&self, duration: Duration) -> Result<TaskId, Stopped> {
         let (mut children, report) = (self.children.lock(), self.report.clone());
         let timer = kiln_types::TryId { task: self.task, number: 0 }.timer(children.1.len() as u64);
         let handle = children.0.spawn(async move {
@@ -220,9 +220,8 @@ impl Host for FakeHost {
         Ok(timer)
     }
 
-    fn stop_timer(&self, timer: TaskId) -> Result<(), Stopped> {
+    fn stop_timer(&self, timer: TaskId) {
         self.children.lock().1[&timer].abort();
-        Ok(())
     }
 
     async fn recall(
