@@ -3,6 +3,7 @@
 //! A script fixes the order in which some children and timers end. The parent hears of each either while it
 //! waits, or long after, as a parent does that was busy or has been restarted. In the model, a child or a timer
 //! ends at its place in the script, a `join` at its last part's, and a `select` at its first part's.
+#![allow(clippy::unwrap_used)]
 
 use std::{
     collections::BTreeSet,
