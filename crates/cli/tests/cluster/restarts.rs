@@ -91,7 +91,7 @@ fn a_parent_times_out_cancels_spawns_and_returns_while_an_earlier_childs_argumen
     stores.iter().for_each(|it| signal(it, Signal::STOP));
     signal("n1", Signal::CONT);
 
-    let statuses = |job| Vec::from_iter(tasks(&cluster, job).iter().map(|it| text(&it["status"])));
+    let statuses = |job| Vec::from_iter(tasks(&cluster, job).iter().map(|it| text(&it["state"])));
     let is_past =
         || statuses(&patient) == ["waiting", "succeeded", "cancelled", "waiting", "succeeded"];
     wait_until("the later child has run", is_past);
