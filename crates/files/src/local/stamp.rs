@@ -97,7 +97,7 @@ impl Stamp {
     }
 }
 
-/// A [`Stamp`] that has been proved, for a cache of files' contents other than the index. It means nothing
+/// A stamp that has been proved, for a cache of files' contents other than the index. It means nothing
 /// after a reboot.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ProvedStamp(Stamp);
