@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kiln_command::is_invocation;
 use kiln_types::{Cap, Manifest, ObjectKind, Payload, Spec};
 
 use crate::kv_values::encode;
@@ -36,7 +37,9 @@ impl Entry {
     /// Whether it holds for this task, whatever the task's module imports.
     pub(super) fn has_current_rules(&self, spec: &Spec) -> bool {
         // Under the last rules, a parent's result could hold another user's random bytes, or a late child's win.
-        self.rules == RULES || self.rules == 4 && !spec.caps.allows(Cap::Join)
+        // A command's could lack a time that it set, or hold an overridden variable or an old date.
+        let was_right = || !spec.caps.allows(Cap::Join) && !is_invocation(&spec.args.value);
+        self.rules == RULES || self.rules == 4 && was_right()
     }
 
     /// Whether a result of earlier rules is what the task would give now. Its record does not say whether
@@ -47,6 +50,7 @@ impl Entry {
         // Anybody could compute the random bytes of those times.
         let is_outdated = imports_any(&["random_get"])
             || manifest.is_command() && imports_any(&["clock_time_get", "fd_filestat_get"])
+            || manifest.is_command() && imports_any(&["environ_get", "path_filestat_set_times"])
             || self.rules == 0 && imports_any(&["fd_filestat_get"]);
         let may_meet_links = spec.caps.allows(Cap::Native)
             || imports_any(&[
@@ -114,4 +118,21 @@ fn a_parents_result_of_format_13_is_never_reused_and_a_leafs_still_is() {
             |it| entry.has_current_rules(it) || entry.outlives_its_rules(it, &Manifest::default());
         assert_eq!([&leaf, &parent].map(is_kept), [true, false]);
     }
+}
+
+#[test]
+fn a_commands_result_of_format_13_is_not_reused_if_it_could_set_a_time_or_read_a_variable() {
+    use kiln_types::{Caps, Handle};
+
+    let module = Handle { kind: ObjectKind::Blob, len_bytes: 0, hash: [0; 32] }.into();
+    // No arguments, variables, input or mounts.
+    let args = Payload { value: vec![0x94, 0x90, 0x90, 0xc0, 0x90].into(), ..Payload::default() };
+    let spec = Manifest::of_command().spec("tool", module, args, Caps::all()).unwrap();
+    let entry = Entry::decode(&encode(&(Payload::default(), 4_u8, None::<&str>))).unwrap();
+    let is_kept = |import: &str| {
+        let manifest = Manifest { wasi_imports: [import.into()].into(), ..Manifest::of_command() };
+        entry.has_current_rules(&spec) || entry.outlives_its_rules(&spec, &manifest)
+    };
+    let imports = ["environ_get", "path_filestat_set_times", "path_open", "fd_write"];
+    assert_eq!(imports.map(is_kept), [false, false, false, true]);
 }
