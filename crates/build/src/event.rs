@@ -64,6 +64,8 @@ pub struct StepReport<'a> {
 pub struct Counts {
     /// Its job, if it has one.
     pub job: Option<JobId>,
+    /// Whether that job is known to have the build's outcome.
+    pub is_recorded: bool,
     /// How many commands the targets need.
     pub steps: usize,
     /// How many of those were up to date in the build folder.

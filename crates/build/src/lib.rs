@@ -30,5 +30,5 @@ mod top;
 pub use build::{Build, Interrupt, PROGRAM_NAME};
 pub use error::Error;
 pub use event::{Counts, Event, StepReport};
-pub use farm::Connect;
+pub use farm::{Connect, is_sought};
 pub use options::{Options, Strategy};

@@ -37,6 +37,23 @@ impl Display for Usage {
 
 impl std::error::Error for Usage {}
 
+/// The cluster could not be given the outcome of the build that has this name.
+#[derive(Debug)]
+pub struct Unrecorded(pub String);
+
+impl Display for Unrecorded {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let advice = "run it again when the cluster can be used, or leave out --name";
+        write!(
+            f,
+            "it is not recorded as `{}`, so others cannot rely on that name; {advice}",
+            self.0
+        )
+    }
+}
+
+impl std::error::Error for Unrecorded {}
+
 /// An error with extra information. `fields` are added to its JSON, and `details` are printed in
 /// place of its backtrace.
 #[derive(Debug)]
@@ -110,6 +127,7 @@ fn code_of(error: &anyhow::Error) -> &'static str {
     match client_error(error) {
         Some(error) => error.code(),
         None if error.is::<Usage>() => "usage",
+        None if error.is::<Unrecorded>() => "not_recorded",
         None if error.is::<Incomplete>() => "backup_incomplete",
         None if let Some(error) = error.downcast_ref::<kiln_backup::Error>() => error.code(),
         None if error.is::<NoSuchPath>() => "no_such_path",
@@ -132,6 +150,7 @@ fn exit_code_of(error: &anyhow::Error) -> u8 {
         | "no_quorum"
         | "unreachable"
         | "store_unavailable"
+        | "not_recorded"
         | "overloaded"
         | "too_many_connections" => UNREACHABLE_CODE,
         _ => 1,

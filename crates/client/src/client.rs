@@ -27,7 +27,7 @@ use tokio::{
 
 use crate::{
     CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, ClusterStatus, Error, JobRequest, Joined,
-    window::SubmitWindow,
+    deadline::Deadline, window::SubmitWindow,
 };
 
 const PROBED_CONTACTS: usize = 3;
@@ -76,6 +76,7 @@ pub struct Client {
     windows: Arc<[SubmitWindow]>,
     join_turns: Arc<Semaphore>,
     pub(crate) submit_log: Option<Arc<Path>>,
+    pub(crate) deadline: Option<Arc<Deadline>>,
     pub(crate) store: Arc<StoreClient>,
     _following_revoked: Arc<JoinSet<()>>,
 }
@@ -112,6 +113,7 @@ impl Client {
             windows,
             join_turns,
             submit_log: None,
+            deadline: None,
             store,
             _following_revoked: following.into(),
         })
@@ -203,6 +205,7 @@ impl Client {
         let max_wait = self.leaders.patience();
         let permit = Patience::within(max_wait, || false, window.acquire()).await;
         let _permit = permit.ok_or_else(|| window.timeout_error(shard, max_wait))?;
+        self.note_submitted(id);
         let mut named = Vec::<kiln_types::Object>::new();
         loop {
             // The call is boxed to keep this future small, since many may be waiting for a permit.
@@ -210,6 +213,7 @@ impl Client {
                 let mut request = job.request(id);
                 request.waited = began.elapsed();
                 request.options.rank_in_name = rank_in_name;
+                request.options.deadline = self.time_left().or(request.options.deadline);
                 request.credential_expires_unix_s = Some(self.credential.identity().expires_s);
                 for object in &named {
                     let same =
@@ -229,11 +233,14 @@ impl Client {
                     let found = Box::pin(self.name_from_jobs(handle)).await?;
                     named.push(found.ok_or(Refusal::UnknownObject { handle })?);
                 }
-                Ok(accepted) if accepted == id => {
-                    self.note_submitted(id);
-                    return Ok(id);
+                Ok(accepted) => {
+                    if accepted != id {
+                        self.note_submitted(accepted);
+                    }
+                    self.deadline.iter().for_each(|it| it.start());
+                    return Ok(accepted);
                 }
-                result => return Ok(result?),
+                Err(error) => return Err(error.into()),
             }
         }
     }
@@ -264,6 +271,7 @@ impl Client {
         match self.leaders.call(&Cancel { task }).await? {
             CancelReply::Acknowledged => Ok(()),
             CancelReply::Unknown => Err(Error::UnknownTask(task)),
+            CancelReply::Unreadable => Err(Error::Gone(JobGone::Unreadable)),
             CancelReply::Forbidden => Err(Error::NotOwner),
         }
     }
@@ -276,6 +284,7 @@ impl Client {
             DeleteReply::Live => Err(Error::JobIsLive(job)),
             DeleteReply::Pinned => Err(Error::JobIsPinned(job)),
             DeleteReply::Unknown => Err(Error::UnknownTask(job.root())),
+            DeleteReply::Unreadable => Err(Error::Gone(JobGone::Unreadable)),
             DeleteReply::Forbidden => Err(Error::NotOwner),
         }
     }

@@ -13,14 +13,15 @@ impl Client {
         self.change_pin(job, PinChange::Keep(time)).await?.ok_or(Error::TooManyPins)
     }
 
-    /// Ends a job's pin. If the job is older than jobs are kept for, it expires at once.
-    pub async fn unpin_job(&self, job: JobId) -> Result<(), Error> {
+    /// Ends a job's pin. If the job is older than jobs are kept for, it expires at once. Returns whether
+    /// it had a pin.
+    pub async fn unpin_job(&self, job: JobId) -> Result<bool, Error> {
         // No pin has the number zero, so the first call only learns the number.
         let mut number = 0;
         loop {
             match self.change_pin(job, PinChange::End(number)).await {
                 Ok(Some(pin)) => number = pin.number,
-                Ok(None) | Err(Error::Gone(_)) => return Ok(()),
+                Ok(None) | Err(Error::Gone(_)) => return Ok(number != 0),
                 Err(error) => return Err(error),
             }
         }

@@ -15,6 +15,7 @@
 mod audit;
 mod client;
 mod cluster_file;
+mod deadline;
 mod drain;
 mod error;
 mod images;

@@ -37,6 +37,13 @@ pub fn failing_code(args: &[u8], result: &[u8]) -> Option<u32> {
     Some(rmp_serde::from_slice::<Exit>(result).ok()?.code)
 }
 
+/// Whether these are the encoded arguments and result of a command that was stopped when it asked for
+/// its standard input, which had been withheld.
+pub fn lacked_input(args: &[u8], result: &[u8]) -> bool {
+    const NIL: u8 = 0xc0;
+    from_code(result).is_some_and(|it| it.starts_with(&[NIL])) && is_invocation(args)
+}
+
 /// Standard output and standard error, if `result` is what a command gave.
 pub fn streams_in(result: &Payload) -> Option<[&Object; 2]> {
     from_code(&result.value)?;
@@ -69,6 +76,7 @@ fn only_a_command_that_exits_with_another_code_than_0_has_failed() {
     let command = rmp_serde::to_vec(&(["cc"], [""; 0], (), [""; 0])).unwrap();
     let codes = [Some(3), Some(256), Some(0), None].map(|it| failing_code(&command, &result(it)));
     assert_eq!(codes, [Some(3), Some(256), None, None]);
+    assert_eq!([Some(0), None].map(|it| lacked_input(&command, &result(it))), [false, true]);
     let function = rmp_serde::to_vec(&("main.c", 1, 2, 3)).unwrap();
     assert_eq!(failing_code(&function, &result(Some(3))), None);
 }

@@ -12,7 +12,7 @@ mod result;
 mod shell;
 mod streams;
 
-pub use exit::{LOGGED_BYTES, failing_code, is_invocation, streams_in};
+pub use exit::{LOGGED_BYTES, failing_code, is_invocation, lacked_input, streams_in};
 pub use identity::Identity;
 pub use invocation::{Invocation, MAX_CORES, MAX_LIST_BYTES, Settings, cores_of, strings_in};
 pub use known::Known;

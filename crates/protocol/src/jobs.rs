@@ -192,6 +192,8 @@ pub enum CancelReply {
     Acknowledged,
     /// There is no such task, or its job has expired.
     Unknown,
+    /// The job has ended, and its record is out of reach.
+    Unreadable,
     /// Only the job's owner or an operator may cancel it.
     Forbidden,
 }
@@ -215,6 +217,8 @@ pub enum DeleteReply {
     Pinned,
     /// There is no such job.
     Unknown,
+    /// The job's record, which says whose it is, is out of reach. Only an operator may delete it now.
+    Unreadable,
     /// Only the job's owner or an operator may delete it.
     Forbidden,
 }

@@ -143,6 +143,7 @@ fn fuzz_protocol_wire() {
         call::<outcomes::IsLive>(),
         call::<outcomes::JobObjects>(),
         call::<watch::NameInJob>(),
+        call::<watch::NameObject>(),
         call::<Identify>(),
         call::<GetNodeInfo>(),
         call::<kiln_net::Forward>(),

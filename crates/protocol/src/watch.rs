@@ -217,6 +217,9 @@ pub struct JobsPage {
     /// Set if jobs may have been left out, because their records cannot be read. None of them ended
     /// after this.
     pub unreadable_ended_by_unix_us: Option<u64>,
+    /// None of those has a higher [rank](JobOptions::rank_in_name). It is 0 if none has a name, and
+    /// [`u64::MAX`] if their ranks are not known.
+    pub unreadable_rank: u64,
 }
 
 /// Lists a few of the jobs that the caller may see whose ids are from `first` to `last`. Their own expired
@@ -355,6 +358,17 @@ pub struct NameInJob {
     pub from: u32,
 }
 shard_call!(NameInJob, "job.name", Anyone, Result<Naming, JobLookupError>, |this, n| this.job.shard(n));
+
+/// Makes a file or a folder that the caller has found inside a tree findable by its handle. The answer
+/// says whether it now is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NameObject {
+    /// Any shard will do.
+    pub shard: ShardId,
+    /// The object, and the pack that its tree says it is in. That is checked as a submit's arguments are.
+    pub object: Object,
+}
+shard_call!(NameObject, "job.name_object", Anyone, bool, |this, _| this.shard);
 
 /// What came of a [`NameInJob`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,15 +1,18 @@
 //! Queries the shards' leaders about jobs and tasks.
 
-use std::{cmp::Reverse, collections::BTreeMap, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeMap, collections::BTreeSet, pin::pin};
 
-use futures::future::try_join_all;
+use futures::{StreamExt, future::try_join_all, stream};
 use kiln_client::{Client, Error};
+use kiln_protocol::JobGone;
 use kiln_protocol::search::{JobFilter, PAGE_JOBS, SearchJobs};
 use kiln_protocol::watch::{
     AttemptSnapshot, FindJobs, GetTasks, JobLookupError, JobView, JobsCursor, LogStream, Peek,
     PeekVia, Rerun, Select, TaskView, TasksPage,
 };
-use kiln_types::{AttemptId, JobId, NodeId, ParseError, ShardId, Span, TaskId};
+use kiln_types::{AttemptId, JobId, NodeId, ParseError, ShardId, TaskId};
+
+const LOOKUPS_AT_ONCE: usize = 32;
 
 pub(crate) fn or_client_error<T>(
     answer: Result<T, JobLookupError>,
@@ -117,32 +120,25 @@ async fn search_until(
     Ok(JobList { jobs, unreadable_ended_by_unix_us, is_cut })
 }
 
-/// The job that the client's user submitted last.
+/// The job that the client's user last submitted from this machine, of those that the cluster still has.
 ///
-/// The shards' clocks may differ, so jobs that were submitted from this machine are compared by its own log.
+/// Nothing but clocks could order the jobs of different machines, and clocks may differ.
 pub async fn latest_job(client: &Client) -> Result<Option<JobId>, Error> {
-    /// Two are enough unless jobs overlap.
-    const COUNT: usize = 8;
-    // Jobs further down a shard's list ended earlier still, and so were submitted before then.
-    let is_enough = |jobs: &[JobView], _| {
-        let last = jobs.last().filter(|last| last.elapsed < Span::MAX);
-        let ended = last.and_then(JobView::ended_unix_us);
-        ended.is_some_and(|ended| jobs.iter().any(|job| job.submitted_unix_us > ended))
-    };
-    let filter = JobFilter::of_user(client.user());
-    let list = search_until(client, &filter, Wanted::PagesOf(COUNT), is_enough).await?;
-    let latest = list.jobs.iter().max_by_key(|job| job.submitted_unix_us);
-    if list.unreadable_ended_by_unix_us > latest.map(|job| job.submitted_unix_us) {
-        return Err(Error::Gone(kiln_protocol::JobGone::Unreadable));
-    }
-    let places = client.submitted_here();
-    let latest = match latest {
-        Some(job) if places.contains_key(&job.id) => {
-            list.jobs.iter().max_by_key(|job| places.get(&job.id))
+    let look_up = |job| async move { (job, page(client, job, Select::Slowest, 0, 0).await) };
+    let mut jobs = client.submitted_here().into_iter();
+    // It is nearly always the first, and the others' shards may have no leader.
+    let first = stream::iter(jobs.next()).then(look_up);
+    let mut pages = pin!(first.chain(stream::iter(jobs).map(look_up).buffered(LOOKUPS_AT_ONCE)));
+    while let Some((job, page)) = pages.next().await {
+        match page {
+            Ok(page) if page.job.user == client.user() => return Ok(Some(job)),
+            Ok(_)
+            | Err(Error::UnknownTask(_) | Error::NotOwner)
+            | Err(Error::Gone(JobGone::Deleted | JobGone::Expired)) => {}
+            Err(error) => return Err(error),
         }
-        other => other,
-    };
-    Ok(latest.map(|job| job.id))
+    }
+    Ok(None)
 }
 
 /// A live job ends after all that have ended.
@@ -201,7 +197,7 @@ pub async fn peek(
 /// Starts a job that runs `task` again with the same arguments, and reuses no result.
 pub async fn rerun(client: &Client, task: TaskId) -> Result<JobId, Error> {
     let job = client.new_id_in(client.user(), task.job.shard(client.leaders().shard_count()));
-    or_client_error(client.leaders().call(&Rerun { task, job }).await?, task)??;
     client.note_submitted(job);
+    or_client_error(client.leaders().call(&Rerun { task, job }).await?, task)??;
     Ok(job)
 }

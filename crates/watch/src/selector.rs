@@ -71,6 +71,11 @@ impl TaskSelector {
         task_of(client, job, within).await
     }
 
+    /// Whether it gives a job's whole id.
+    pub fn is_id(&self) -> bool {
+        self.user.is_none() && self.split().0.parse::<JobId>().is_ok()
+    }
+
     fn split(&self) -> (&str, Option<Within>) {
         let split = self.text.rsplit_once('/').and_then(|(job, last)| {
             // A key is written as an id is. A number with a zero in front is part of a name.

@@ -48,6 +48,15 @@ pub struct Keeper {
     pub events: UnboundedSender<Event>,
 }
 
+/// What came of giving a job the build's outcome.
+#[derive(PartialEq, Eq)]
+enum Closing {
+    /// Nothing more can be done now.
+    Over,
+    /// The job's lease had ended first.
+    Lapsed,
+}
+
 impl Keeper {
     /// Keeps a job until the build has ended. It sends [`Event::Opened`] whenever the farm can be used,
     /// and [`Event::Failed`] whenever it cannot.
@@ -56,14 +65,25 @@ impl Keeper {
             let session = match self.open(&client).await {
                 Ok(Some(session)) => session,
                 Ok(None) => return,
-                Err(reason) => return self.send(Event::Failed(reason)),
+                Err(reason) => {
+                    self.send(Event::Failed(reason));
+                    if is_sought(&self.options) {
+                        self.record_afresh(&client).await;
+                    }
+                    return;
+                }
             };
             let job = &session.job;
             self.send(Event::Opened(session.clone().into()));
             let outcome = tokio::select! {
                 outcome = self.follow(&session) => outcome,
                 never = self.report(job) => never,
-                verdict = self.verdict() => return self.close(&client, job, verdict).await,
+                verdict = self.verdict() => {
+                    if self.close(&client, job, verdict).await == Closing::Lapsed {
+                        self.record_afresh(&client).await;
+                    }
+                    return;
+                }
             };
             match outcome {
                 // This process was suspended, or cut off, for longer than the lease.
@@ -90,11 +110,23 @@ impl Keeper {
             prepared = prepare => prepared?,
             _ = self.verdict(), if !is_sought(&self.options) => return Ok(None),
         };
+        // This is not cancelled, or a job could be left that nobody knows of.
+        let job = self.open_job(client).await;
+        Ok(Some(Session::new(client.clone(), job.map_err(|it| it.to_string())?, image)))
+    }
+
+    async fn open_job(&self, client: &Client) -> Result<Job, kiln_client::Error> {
         let mut options = self.options.clone();
         options.deadline = self.due.map(|it| it.saturating_duration_since(Instant::now()));
-        // This is not cancelled, or a job could be left that nobody knows of.
-        let job = Job::open(client, &self.title, options).await;
-        Ok(Some(Session::new(client.clone(), job.map_err(|it| it.to_string())?, image)))
+        Job::open(client, &self.title, options).await
+    }
+
+    /// Waits for the build to end, and makes a job that only says how. That needs no node to run anything.
+    async fn record_afresh(&self, client: &Client) {
+        let verdict = self.verdict().await;
+        if let Ok(job) = self.open_job(client).await {
+            self.close(client, &job, verdict).await;
+        }
     }
 
     async fn follow(&self, session: &Session) -> Outcome {
@@ -134,10 +166,19 @@ impl Keeper {
         }
     }
 
-    async fn close(&self, client: &Client, job: &Job, verdict: Verdict) {
+    async fn close(&self, client: &Client, job: &Job, verdict: Verdict) -> Closing {
         let steps = std::mem::take(&mut *self.unreported.lock());
         // A join waits for the job's results to be recorded, so that the next build finds them.
-        _ = tokio::try_join!(job.report(steps, Some(verdict)), client.join(job.id.root()));
+        let has_succeeded = matches!(verdict, Verdict::Succeeded);
+        let ended = tokio::try_join!(job.report(steps, Some(verdict)), client.join(job.id.root()));
+        match ended.map(|((), joined)| joined.outcome) {
+            Ok(Outcome::Failed(it)) if it.kind == FailureKind::TimeLimit => return Closing::Lapsed,
+            Ok(outcome) if matches!(outcome, Outcome::Succeeded(_)) == has_succeeded => {
+                self.send(Event::Recorded(job.id))
+            }
+            Ok(_) | Err(_) => {}
+        }
+        Closing::Over
     }
 
     async fn verdict(&self) -> Verdict {

@@ -128,6 +128,8 @@ pub enum News {
     Sending { read_bytes: u64 },
     /// The build has this job, and steps can be sent. After an outage, it is said again.
     Opened(JobId),
+    /// This job has the build's outcome. It comes only from [`Farm::close`].
+    Recorded(JobId),
     /// The job has been ended from outside, and the build is to stop with this error.
     Stopped(Error),
     /// A sentence for the user, such as of a missing edge.
@@ -539,6 +541,7 @@ impl<'a> Farm<'a> {
             Event::Uploaded => self.submitted = Some(Instant::now()),
             Event::Lapsed if matches!(self.link, Link::Down(_)) => {}
             Event::Lapsed => self.link = Link::Opening,
+            Event::Recorded(job) => self.news.push_back(News::Recorded(job)),
             Event::Stopped(outcome) => {
                 self.link = Link::Down("the build's job has ended".into());
                 self.news.push_back(News::Stopped(match outcome {
@@ -757,6 +760,7 @@ impl<'a> Farm<'a> {
         while is_sought && matches!(self.link, Link::Closed(_) | Link::Opening) {
             news.push(self.next(project).await);
         }
+        let is_hurried = matches!(verdict, Verdict::Cancelled | Verdict::Late);
         self.verdict.send_replace(Some(verdict));
         self.own_tools
             .take()
@@ -764,8 +768,9 @@ impl<'a> Farm<'a> {
             .into_iter()
             .chain(self.list.take())
             .for_each(List::remember);
-        // The job of a farm that is down ends by itself.
+        // Whoever runs the build sees to an outcome that has not been delivered by then.
         let patience = match self.link {
+            _ if is_sought && !is_hurried => Duration::MAX,
             Link::Down(_) => CLOSING_TIME / 10,
             _ if is_sought => Duration::MAX,
             _ => CLOSING_TIME,
@@ -776,7 +781,8 @@ impl<'a> Farm<'a> {
         }
         news.extend(self.news);
         news.retain(|it| {
-            matches!(it, News::Opened(_)) || is_sought && matches!(it, News::Warning(_))
+            matches!(it, News::Opened(_) | News::Recorded(_))
+                || is_sought && matches!(it, News::Warning(_))
         });
         news.extend(unread.into_iter().chain(advice));
         news

@@ -40,6 +40,8 @@ pub enum Event {
     Uploaded,
     /// The job has ended for want of a report, and another is being opened.
     Lapsed,
+    /// This job has been given the build's outcome.
+    Recorded(kiln_types::JobId),
     /// The job was cancelled or has passed its deadline, and has this outcome.
     Stopped(kiln_types::Outcome),
     /// The farm can no longer be used, for this reason.

@@ -102,6 +102,12 @@ impl Run<'_, '_, '_> {
                 self.queue.resume_sending();
                 (self.build.tell)(Event::Submitted(job));
             }
+            News::Recorded(job) => {
+                self.build.counts.is_recorded = true;
+                if self.build.counts.job.replace(job) != Some(job) {
+                    (self.build.tell)(Event::Submitted(job));
+                }
+            }
             News::Stopped(error) => return Err(error),
             News::Short(shortage) => self.note_shortage(shortage),
             News::Answer(id, answer) => {

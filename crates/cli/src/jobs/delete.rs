@@ -1,8 +1,9 @@
 //! `kiln delete`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use kiln_client::Client;
+use kiln_client::{Client, Error};
+use kiln_protocol::JobGone;
 use kiln_types::JobId;
 use serde_json::json;
 
@@ -26,7 +27,12 @@ pub struct DeleteArgs {
 pub async fn delete(context: &Context, args: DeleteArgs) -> Result<()> {
     let client = context.connect().await?;
     let jobs = args.resolve(&client).await?;
-    let deletes = stream::iter(&jobs).map(|&job| client.delete(job));
+    let deletes = stream::iter(&jobs).map(async |&job| match client.delete(job).await {
+        Err(error @ Error::Gone(JobGone::Unreadable)) => {
+            Err(error).context(format!("only an operator can delete job {job} now"))
+        }
+        deleted => Ok(deleted?),
+    });
     deletes.buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
     let json = json!({ "deleted": Vec::from_iter(jobs.iter().map(JobId::to_string)) });
     let noun = if jobs.len() == 1 { "job" } else { "jobs" };

@@ -3,6 +3,8 @@
 //! The output streams and the exit code belong to the program. So Kiln prints nothing of its own
 //! unless it fails, or standard error is a terminal.
 
+mod runs;
+
 use std::{
     io::{self, IsTerminal, Write},
     path::{Component, Path, PathBuf},
@@ -16,17 +18,20 @@ use kiln_client::{Blob, Client, Error, JobRequest, Joined, Root, Tree};
 use kiln_command::{KeptStreams, Known, Settings, without_quote};
 use kiln_files::{Dates, LinkedName, LocalPath, Original, Originals};
 use kiln_format::hard_links::{TABLE, entries};
-use kiln_types::{Failure, Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, Outcome, TaskId};
+use kiln_types::{
+    Failure, Handle, JobId, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, Outcome, TaskId,
+};
 use serde::Serialize;
 use serde_json::json;
 
+use self::runs::{Ran, Runs};
 use super::{
     hard_links, modes,
     overlaps::Overlaps,
     run::until_interrupted,
     stdin::{self, StdinKind, StoredStdin},
     submit::JobArgs,
-    times::{self, Times, is_key_in_use},
+    times::{self, Times},
     write_back::write_back,
 };
 use crate::{
@@ -108,60 +113,14 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     if context.cluster.is_none() {
         cluster::start_local(context, false).await?;
     }
-    let client = context.connect().await?;
+    let client = args.options.connect(context).await?;
     args.recover()?;
     let mut command = StoredCommand::store(&client, &mut args, name, env).await?;
 
-    // Standard input may never end, or be meant for the next command. So the program gets it only once
-    // it has shown that it needs it.
-    let ((mut stdin, mut key_suffix), mut first) =
-        (command.first_stdin(&client, &args).await?, None);
-    let has_real_times = args.image.is_some() || !command.originals.mounts.is_empty();
-    let is_auto = args.times == Times::Auto && has_real_times;
-    let may_retry = is_auto && command.known.as_ref().is_some_and(Known::is_compile);
-    let mut times = None;
-    if args.times == Times::Real || is_auto && args.needs_real_times(command.known.as_ref()) {
-        times = Some(real_times(&client, &args).await?);
-    }
-    let (task, joined, code, output) = loop {
-        let withholds = stdin.is_none();
-        let mut job = args.options.clone().apply(command.job(&stdin, &times)?);
-        job.overrides.cache = Some(job.reuse && args.may_reuse(command.known.as_ref()));
-        job.key += &key_suffix;
-        let (task, joined) = match run(context, &client, &job, times.as_ref()).await {
-            // The key may name this command with its input, as one that was made up for it does.
-            Err(error)
-                if withholds
-                    && is_key_in_use(&error)
-                    && command.stdin_kind != StdinKind::Stream =>
-            {
-                stdin = Some(command.store_stdin(&client).await?);
-                continue;
-            }
-            ran => ran?,
-        };
-        let output: CommandResult = joined.value()?;
-        match output.code {
-            None if stdin.is_some() => bail!("it gave no exit code"),
-            None => {
-                stdin = Some(command.store_stdin(&client).await?);
-                key_suffix += "-with-input";
-            }
-            // Otherwise each file that it overwrote would count as read, and could not be replaced.
-            Some(_) if output.scratch_sources.is_some() && command.lacks_reads(&times) => {
-                command.settings.checks_times = true;
-                key_suffix += "-noting-reads";
-            }
-            Some(0) => break (task, joined, 0, output),
-            // GCC's `#pragma once` goes by times, as does a header that was precompiled without Kiln.
-            Some(code) if may_retry && times.is_none() => {
-                first = Some((task, joined, code, output));
-                times = Some(real_times(&client, &args).await?);
-                key_suffix += "-with-times";
-            }
-            Some(code) => break first.unwrap_or((task, joined, code, output)),
-        }
-    };
+    let mut runs = Runs::plan(&client, &args, &mut command).await?;
+    let Ran { task, joined, code, output } =
+        runs.finish(context, &client, &args, &mut command).await?;
+    let Runs { stdin, times, .. } = runs;
     if let Some(overlaps) = Overlaps::of(&command.originals) {
         overlaps.check(&client, &output).await?;
     }
@@ -272,22 +231,6 @@ impl StoredCommand {
             is_in_place,
             began,
         })
-    }
-
-    /// The input that is not withheld even from the first run, and what that adds to the job's key.
-    async fn first_stdin(
-        &self,
-        client: &Client,
-        args: &ExecArgs,
-    ) -> Result<(Option<StoredStdin>, String)> {
-        let key_suffix = match self.stdin_kind {
-            // A key must find the same jobs whatever kind of file the input is.
-            StdinKind::Null if !args.options.has_key() => "",
-            // A node never learns that a program has asked for a withheld file's position, or rewound it.
-            _ if self.settings.stdin_is_file && !stdin::is_at_start() => "-with-input",
-            _ => return Ok(Default::default()),
-        };
-        Ok((Some(self.store_stdin(client).await?), key_suffix.into()))
     }
 
     /// Whether a native program's result is written in place, and does not say which files were read.
@@ -544,8 +487,13 @@ async fn run(
     client: &Client,
     job: &JobRequest,
     times: Option<&Tree>,
+    trials: &[JobId],
 ) -> Result<(TaskId, Joined)> {
     let wait = async |task| {
+        for &trial in trials {
+            // One that stays is shown as failed, behind this job.
+            _ = client.delete(trial).await;
+        }
         let joined = if io::stderr().is_terminal() {
             live::follow_quietly(client, task).await?
         } else {

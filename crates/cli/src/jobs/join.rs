@@ -1,10 +1,12 @@
 //! `kiln join`: waiting for a task, and saying how it ended.
 
 use anyhow::Result;
-use kiln_client::{Client, Counts, Joined, json};
-use kiln_types::{Outcome, TaskId};
+use kiln_client::{Client, Counts, Error, Joined, json};
+use kiln_types::{Failure, FailureKind, Outcome, TaskId};
+use kiln_watch::{TaskView, log_tail, one_task};
 use serde_json::{Value, json};
 
+use super::exec::CommandResult;
 use crate::{
     Context,
     errors::DetailedError,
@@ -50,8 +52,47 @@ pub async fn wait(
     let published = published.map(|(name, object)| format!("\npublished {name} {}", object.handle));
     let text = result.as_str().map_or_else(|| format!("{result:#}"), String::from);
     fields["result"] = result;
+    if let Some(command) = FailedCommand::of(client, task, &joined).await? {
+        command.show_output(client).await;
+        fields["state"] = "failed".into();
+        let error = Error::Failed(command.failure.into());
+        return Err(DetailedError { error, fields, details: None }.into());
+    }
     let text = output::for_stdout(&(text + &published.collect::<String>()));
     Ok((joined, JoinReport { json: fields, text }))
+}
+
+/// A job that is one command, which did not exit with 0. The ledger has a result for it, since a parent
+/// would be given one, but the job has failed.
+pub struct FailedCommand {
+    pub failure: Failure,
+    view: TaskView,
+}
+
+impl FailedCommand {
+    pub async fn of(client: &Client, task: TaskId, joined: &Joined) -> Result<Option<Self>, Error> {
+        if !task.is_root() || !joined.value().is_ok_and(|it: CommandResult| it.code != Some(0)) {
+            return Ok(None);
+        }
+        // Only the job's leader can tell a command from a function that returns a command's result.
+        let (view, _) = one_task(client, task).await?;
+        let failure = view.error.as_ref().map(|it| Failure::new(FailureKind::Error, it));
+        Ok(failure.map(|failure| Self { failure, view }))
+    }
+
+    async fn show_output(&self, client: &Client) {
+        const SHOWN_BYTES: usize = 32 << 10;
+        match log_tail(client, &self.view, SHOWN_BYTES).await {
+            Ok(tail) if tail.text.is_empty() => {}
+            Ok(tail) => {
+                if tail.is_cut {
+                    note("the end of its output follows; `kiln logs` has all of it");
+                }
+                note(output::printable(tail.text.trim_end()));
+            }
+            Err(error) => note(format!("cannot read the command's output: {error}")),
+        }
+    }
 }
 
 fn describe(task: TaskId, joined: &Joined) -> Value {

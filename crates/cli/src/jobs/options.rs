@@ -22,7 +22,7 @@ pub struct JobOptionArgs {
     priority: Priority,
     /// Fails the job if it has not ended after this long, such as 2h.
     #[arg(long, value_parser = deadline, value_name = "TIME")]
-    deadline: Option<Duration>,
+    pub deadline: Option<Duration>,
 }
 
 impl JobOptionArgs {

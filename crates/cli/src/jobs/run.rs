@@ -40,7 +40,7 @@ pub async fn run(context: &Context, RunArgs { submit, outputs, detach }: RunArgs
     if context.cluster.is_none() {
         cluster::start_local(context, call.has_images()).await?;
     }
-    let client = context.connect().await?;
+    let client = submit.options.connect(context).await?;
     let (job, inputs) = call.store(&client).await?;
     let job = submit.options.apply(job);
     let announce = |task: TaskId| {

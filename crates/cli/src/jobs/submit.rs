@@ -69,6 +69,16 @@ impl JobArgs {
         self.key.is_some()
     }
 
+    /// Whether somebody may look for the job by its name or tags, or among the public ones.
+    pub fn is_sought(&self) -> bool {
+        kiln_build::is_sought(&self.job_options.to_options())
+    }
+
+    /// Connects with a client whose jobs share the command's deadline.
+    pub async fn connect(&self, context: &Context) -> Result<Client, Error> {
+        Ok(context.connect().await?.with_deadline(self.job_options.deadline))
+    }
+
     pub fn apply(self, job: JobRequest) -> JobRequest {
         if self.memory > Some(MAX_MEMORY_BYTES) {
             note("warning: no task gets over 4GiB of memory, whatever its limit");
@@ -100,7 +110,7 @@ impl JobArgs {
 
 pub async fn submit(context: &Context, SubmitArgs { call, options }: SubmitArgs) -> Result<()> {
     let call = call.prepare()?;
-    let client = context.connect().await?;
+    let client = options.connect(context).await?;
     let id = submit_job(&client, &options.apply(call.store(&client).await?.0)).await?;
     web::print_link(context, &client, id.job);
     context.print(json!({ "job": id.to_string() }), id)

@@ -1,6 +1,7 @@
 //! `kiln ninja`: builds a Ninja project with the cluster's help. `kiln_build` does the work.
 
 mod progress;
+mod record;
 
 use std::{
     ffi::OsString,
@@ -15,7 +16,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use futures::FutureExt;
 use kiln_build::{Build, Counts, Error, Options, PROGRAM_NAME};
 use kiln_client::Client;
-use kiln_types::{Failure, FailureKind};
+use kiln_types::{Failure, FailureKind, JobId};
 use progress::Progress;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -129,6 +130,9 @@ pub struct NinjaArgs {
     /// Prints the path of an executable that is `kiln ninja`, for CMAKE_MAKE_PROGRAM or NINJA.
     #[arg(long)]
     make_program: bool,
+    /// Tells the cluster that this job's build has succeeded. A build that could not starts this.
+    #[arg(long, hide = true, value_name = "JOB")]
+    report_success: Option<JobId>,
     /// Runs one of Ninja's tools, such as `clean`. All that follows is for the tool.
     #[arg(short, num_args = 1.., allow_hyphen_values = true, value_name = "TOOL")]
     tool: Vec<String>,
@@ -165,6 +169,8 @@ pub async fn ninja(
     let options = || anyhow::Ok(Options { open_file_limit, ..args.options(context)? });
     if args.version {
         output::line(NINJA_VERSION)?;
+    } else if let Some(job) = args.report_success {
+        record::report_success(context, job).await?;
     } else if args.make_program {
         output::line(make_program()?.display())?;
     } else if let Some((tool, words)) = args.tool.split_first() {
@@ -197,6 +203,8 @@ async fn build(context: &Context, args: &NinjaArgs, options: &Options) -> Result
     progress.finish(counts, outcome.is_ok());
     let fields = to_json(counts, outcome.is_ok());
     let Err(error) = outcome else {
+        let recorded = record::check(context, counts, options.job.name.as_deref());
+        recorded.with_context(|| Fields("the build succeeded", fields.clone()))?;
         context.json.then(|| output::line(fields)).transpose()?;
         return Ok(ExitCode::SUCCESS);
     };

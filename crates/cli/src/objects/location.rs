@@ -10,7 +10,10 @@ use kiln_types::{Handle, Item, TaskId};
 use kiln_watch::TaskSelector;
 
 use crate::{
-    jobs::outputs::{arrange, outputs_of},
+    jobs::{
+        join::FailedCommand,
+        outputs::{arrange, outputs_of},
+    },
     output::{note, printable},
 };
 
@@ -106,13 +109,16 @@ async fn outputs(client: &Client, task: TaskId) -> Result<Wanted> {
     ensure!(view.history.status.has_ended(), Error::JobIsLive(task.job));
     let mut joined = client.join(task).await?;
     joined.payload().with_context(|| format!("{task} has no outputs"))?;
+    if let Some(FailedCommand { failure, .. }) = FailedCommand::of(client, task, &joined).await? {
+        return Err(Error::Failed(failure.into())).context(format!("{task} has no outputs"));
+    }
     if !task.is_root() {
         joined.published.clear();
     }
     if joined.published.is_empty()
         && let Ok(CommandResult::<Blob, Tree> { files, .. }) = joined.value()
     {
-        // What a failed command left may be half written.
+        // A parent may have had a use for what a failed command left, but it may be half written.
         if let Some(error) = view.error {
             note(format!("warning: these are the files that a command left, and {error}"));
         }

@@ -2,12 +2,12 @@
 
 use std::{cmp::Reverse, str::FromStr, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use indicatif::{DecimalBytes, HumanDuration};
 use kiln_client::{Client, Error};
 use kiln_store::Pin;
 use kiln_types::{Handle, JobId, Refusal};
-use kiln_watch::{JobFilter, JobView, TaskSelector};
+use kiln_watch::{JobFilter, JobView, Pattern, Select, TaskSelector};
 use serde_json::{Value, json};
 
 use super::location::handle_in;
@@ -91,18 +91,39 @@ pub async fn pin(context: &Context, PinArgs { target, duration, label }: PinArgs
 
 pub async fn unpin(context: &Context, target: PinTarget) -> Result<()> {
     let client = context.connect().await?;
-    let json = match target {
+    let job = match target {
         PinTarget::Object(handle) => {
             client.store().unpin(handle).await.map_err(Error::from)?;
-            json!({ "handle": handle.to_string(), "pinned": false })
+            let json = json!({ "handle": handle.to_string(), "pinned": false });
+            return context.print(json, "unpinned");
         }
-        PinTarget::Job(job) => {
-            let job = whole_job(&client, job).await?;
-            client.unpin_job(job).await?;
-            json!({ "job": job.to_string(), "pinned": false })
-        }
+        PinTarget::Job(job) => job,
     };
-    context.print(json, "unpinned")
+    let is_name = !job.is_id();
+    let job = whole_job(&client, job).await?;
+    let was_pinned = client.unpin_job(job).await?;
+    if !was_pinned && is_name {
+        refuse_if_namesake_is_pinned(&client, job).await?;
+    }
+    let json = json!({ "job": job.to_string(), "pinned": false, "was_pinned": was_pinned });
+    let verb = if was_pinned { "is unpinned" } else { "had no pin" };
+    context.print(json, format!("job {job} {verb}"))
+}
+
+/// A name moves on to each new job, while its pin stays with the job that it meant then.
+async fn refuse_if_namesake_is_pinned(client: &Client, job: JobId) -> Result<()> {
+    let view = kiln_watch::page(client, job, Select::Slowest, 0, 0).await?.job;
+    let Some(name) = view.options.name else { return Ok(()) };
+    let pattern = Some(Pattern::Exact(name.clone()));
+    let filter = JobFilter { name: pattern, is_pinned: true, ..JobFilter::of_user(&view.user) };
+    let Some(pinned) = kiln_watch::search(client, &filter, 1).await?.jobs.first().map(|it| it.id)
+    else {
+        return Ok(());
+    };
+    bail!(Error::AmbiguousName(format!(
+        "the latest `{name}` has no pin, but job {pinned} of that name has; give the id, \
+         which `kiln pins` lists"
+    )))
 }
 
 pub async fn list(context: &Context) -> Result<()> {

@@ -19,7 +19,10 @@ use super::{
 };
 use crate::{
     Context, cluster,
-    jobs::submit::{JobArgs, submit_job},
+    jobs::{
+        join::FailedCommand,
+        submit::{JobArgs, submit_job},
+    },
     objects::upload,
     output,
     watch::TaskSelector,
@@ -84,7 +87,12 @@ pub async fn run(context: &Context, request: Request) -> Result<()> {
         Request::Submit(options) => submit(context, *options, input()?).await?,
         Request::Join { task } => {
             let client = context.connect().await?;
-            ending(&client.join(task.resolve(&client).await?).await?)
+            let task = task.resolve(&client).await?;
+            let mut joined = client.join(task).await?;
+            if let Some(command) = FailedCommand::of(&client, task, &joined).await? {
+                joined.outcome = command.failure.into();
+            }
+            ending(&joined)
         }
         Request::Find { task } => {
             json!({ "job": task.resolve(&context.connect().await?).await?.to_string() })

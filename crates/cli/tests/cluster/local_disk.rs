@@ -452,7 +452,7 @@ pub fn wrapped(wrapper: &[&str], command: &Command) -> Command {
 }
 
 fn job_count(cluster: &Cluster, state: &str) -> usize {
-    cluster.kiln(&["jobs"]).ok().to_string().matches(&format!("\"{state}\"")).count()
+    cluster.kiln(&["jobs", "--state", state]).ok()["jobs"].as_array().unwrap().len()
 }
 
 fn start_piped(cluster: &Cluster, args: &[&str]) -> Child {
@@ -463,7 +463,7 @@ fn start_piped(cluster: &Cluster, args: &[&str]) -> Child {
 fn a_signal_ends_an_exec_that_waits_for_its_input_or_for_its_reader() {
     let cluster = one_node();
     let mut reads = start_piped(&cluster, &["exec", FILES_TOOL, "copy-input"]);
-    wait_until("it has run without its input", || job_count(&cluster, "succeeded") > 0);
+    wait_until("it has run without its input", || job_count(&cluster, "failed") > 0);
     let mut prints = start_piped(&cluster, &["exec", FILES_TOOL, "repeat 200000 print 0123456789"]);
     prints.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     for exec in [&mut reads, &mut prints] {
@@ -495,7 +495,7 @@ fn a_key_finds_the_same_exec_however_fast_its_input_comes() {
     let cluster = one_node();
     let args = ["exec", "--key", "once", FILES_TOOL, "copy-input"];
     let mut late = start_piped(&cluster, &args);
-    wait_until("it has run without its input", || job_count(&cluster, "succeeded") > 0);
+    wait_until("it has run without its input", || job_count(&cluster, "failed") > 0);
     late.stdin.take().unwrap().write_all(b"text").unwrap();
     assert_eq!(late.wait_with_output().unwrap().stdout, b"text");
 

@@ -65,7 +65,8 @@ fn exec_waits_for_standard_input_only_if_the_program_reads_it() {
     wait_until("it ends with its input still open", || ignores.try_wait().unwrap().is_some());
     assert_eq!(ignores.wait_with_output().unwrap().stdout, b"start-end");
 
-    let jobs = || cluster.kiln(&["jobs"]).ok().to_string().matches("\"succeeded\"").count();
+    let jobs =
+        || cluster.kiln(&["jobs", "--state", "failed"]).ok()["jobs"].as_array().unwrap().len();
     let (before, mut reads) = (jobs(), start("copy-input"));
     wait_until("it has run without its input", || jobs() > before);
     reads.stdin.take().unwrap().write_all(b"late").unwrap();

@@ -66,6 +66,10 @@ pub struct ArchiveSegment {
     /// Whether any of its jobs is public.
     #[serde(default)]
     pub has_public_jobs: bool,
+    /// The highest [rank](kiln_types::JobOptions::rank_in_name) of its jobs, which is known even while
+    /// its file is out of reach. Formats before 14 did not record it.
+    #[serde(default)]
+    pub highest_rank: Option<u64>,
     /// Once its time is up, the pinned jobs that are all that it is still kept for.
     #[serde(default)]
     kept_for: Option<BTreeSet<JobId>>,
@@ -115,6 +119,7 @@ pub struct ArchivedJob {
     pub ended_unix_us: u64,
     task_count: u64,
     is_public: bool,
+    rank_in_name: u64,
 }
 
 impl ArchivedJob {
@@ -127,6 +132,7 @@ impl ArchivedJob {
             ended_unix_us: job.activity.submitted_unix_us.saturating_add(elapsed_us),
             task_count: job.counts.tasks,
             is_public: job.options.is_public,
+            rank_in_name: job.options.rank_in_name,
         }
     }
 }
@@ -254,6 +260,7 @@ impl JobArchive {
             task_total,
             latest_end_unix_us,
             has_public_jobs: jobs.iter().any(|job| job.is_public),
+            highest_rank: jobs.iter().map(|job| job.rank_in_name).max(),
             kept_for: None,
             replaced_blocks: 0,
         };

@@ -64,6 +64,19 @@ pub(crate) fn failing_code(task: &Task) -> Option<u32> {
     kiln_command::failing_code(&task.spec.args.value, &result.value)
 }
 
+/// Why a command that has a result is shown as failed.
+pub(crate) fn command_error(task: &Task) -> Option<String> {
+    let Outcome::Succeeded(result) = task.outcome()? else { return None };
+    if kiln_command::lacked_input(&task.spec.args.value, &result.value) {
+        return Some(
+            "it was stopped when it asked for standard input; if `kiln exec` is still running, \
+             that sends the input in a new job"
+                .into(),
+        );
+    }
+    failing_code(task).map(|code| format!("it exited with code {code}"))
+}
+
 /// The packs that have the roots of a task's result, if later tasks may reuse that.
 pub(crate) fn reusable_roots(job: &Job, task: &ScannedTask) -> impl Iterator<Item = PackId> {
     let result = task.reusable_result().filter(|_| job.reuse);

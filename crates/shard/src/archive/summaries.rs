@@ -10,7 +10,7 @@ use kiln_protocol::search::JobState;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{format::IndexEntry, references::failing_code};
+use super::{format::IndexEntry, references::command_error};
 
 /// About four million named jobs. Past this, a search reads the indexes of the oldest segments each time.
 const CACHE_BYTES: usize = 256 << 20;
@@ -43,7 +43,7 @@ pub(crate) struct JobFacts<'a> {
 impl JobSummary {
     pub(crate) fn of(job: &Job) -> Self {
         let (root, options) = (&job.tasks[0], &job.options);
-        let is_failed_command = failing_code(root).is_some();
+        let is_failed_command = command_error(root).is_some();
         let mut words = options.name.clone().unwrap_or_default();
         for tag in &options.tags {
             words.push(SEPARATOR);

@@ -218,6 +218,7 @@ pub(super) async fn cancel(
     {
         Ok(owner) => owner,
         Err(JobLookupError::Forbidden) => return Ok(CancelReply::Forbidden),
+        Err(JobLookupError::Gone(JobGone::Unreadable)) => return Ok(CancelReply::Unreadable),
         Err(JobLookupError::Unknown | JobLookupError::Gone(_)) => return Ok(CancelReply::Unknown),
     };
     audit_log::record(&inbox, audit::on_others(&peer, AuditAction::CancelJob, &owner, task))
@@ -239,9 +240,8 @@ pub(super) async fn delete(
         Ok(None) => return Ok(DeleteReply::Live),
         // The owner of an unreadable job is unknown, so only an operator may delete it.
         Err(JobLookupError::Gone(JobGone::Unreadable)) if peer.role != Role::User => None,
-        Err(JobLookupError::Forbidden | JobLookupError::Gone(JobGone::Unreadable)) => {
-            return Ok(DeleteReply::Forbidden);
-        }
+        Err(JobLookupError::Gone(JobGone::Unreadable)) => return Ok(DeleteReply::Unreadable),
+        Err(JobLookupError::Forbidden) => return Ok(DeleteReply::Forbidden),
         Err(JobLookupError::Gone(_)) => return Ok(DeleteReply::Deleted),
         Err(JobLookupError::Unknown) => return Ok(DeleteReply::Unknown),
     };

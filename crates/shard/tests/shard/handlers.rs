@@ -124,6 +124,7 @@ fn kinds() -> Vec<Kind> {
         call::<watch::PeekVia>(),
         call::<watch::Rerun>(),
         call::<watch::NameInJob>(),
+        call::<watch::NameObject>(),
         call::<outcomes::JobObjects>(),
         call::<outcomes::GetOutcomes>(),
         call::<outcomes::GetStagedNames>(),

@@ -10,7 +10,8 @@ use std::{
 use futures::FutureExt;
 use kiln_net::{NetError, Network, Pipe, Role, Router, Transport, testing::Endpoint};
 use kiln_protocol::{
-    GetNodeInfo, GetRoster, JobGone, Join, JoinReply, Leaders, Liveness,
+    Cancel, CancelReply, Delete, DeleteReply, GetNodeInfo, GetRoster, JobGone, Join, JoinReply,
+    Leaders, Liveness,
     events::{Action, AttemptReport},
     watch::ListJobs,
 };
@@ -201,6 +202,21 @@ async fn a_list_of_jobs_whose_records_holders_are_down_is_answered() {
     rig.blobs.strand();
     let listed = rig.user.call(&ListJobs { shard: SHARD, user: None, from: None }).await;
     assert!(listed.unwrap().unreadable_ended_by_unix_us.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_rank_of_an_unreadable_job_is_known_and_its_owner_is_told_why_it_cannot_be_changed() {
+    let rig = Rig::start().await;
+    let (mut worker, mut named) = (rig.worker().await, crate::rig::submit(1, "root"));
+    (named.options.name, named.options.rank_in_name) = (Some("nightly".into()), 900);
+    let job = rig.call(&named).await.unwrap();
+    worker.run_next(value("done")).await;
+    worker.stay_up(Duration::from_secs(150)).await;
+    rig.blobs.strand();
+    let listed = rig.user.call(&ListJobs { shard: SHARD, user: None, from: None }).await;
+    assert_eq!(listed.unwrap().unreadable_rank, 900);
+    assert_eq!(rig.user.call(&Delete { job }).await.unwrap(), DeleteReply::Unreadable);
+    assert_eq!(rig.user.call(&Cancel { task: job.root() }).await.unwrap(), CancelReply::Unreadable);
 }
 
 const TAKES_THREE_SECONDS: Guest =

@@ -33,6 +33,7 @@ const FOR_USERS: &[&str] = &[
     "job.list",
     "job.misses",
     "job.name",
+    "job.name_object",
     "job.objects",
     "job.peek",
     "job.report",

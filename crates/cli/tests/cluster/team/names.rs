@@ -113,6 +113,28 @@ fn the_latest_job_is_the_one_submitted_last_whatever_the_clocks_say() {
 }
 
 #[test]
+fn with_no_argument_only_this_machines_submits_choose_the_job() {
+    let cluster = Cluster::start_with(QUICK);
+    let on = |machine: &str, line: &str| {
+        let mut command = cluster.command(&words(line));
+        Running::start(command.arg("--json").env("XDG_STATE_HOME", cluster.path(machine)))
+    };
+    let submit = |machine, flags| on(machine, &format!("submit {} add 1 2 {flags}", *PROBES)).ok();
+    let shown = |machine| on(machine, "tasks").ok()["job"]["job"].take();
+    let first = submit("desk", "")["job"].take();
+    assert_eq!(shown("laptop"), first, "there is no other");
+    let second = submit("runner", "--key k")["job"].take();
+    assert_eq!([shown("desk"), shown("runner")], [first.clone(), second.clone()]);
+    assert!(on("laptop", "tasks").fails("usage").to_string().contains(&text(&second)));
+
+    submit("desk", "--key k");
+    assert_eq!(shown("desk"), second, "its key found it");
+    on("desk", &format!("join {}", text(&second))).ok();
+    on("desk", &format!("delete {}", text(&second))).ok();
+    assert_eq!(shown("desk"), first);
+}
+
+#[test]
 fn a_names_latest_job_is_found_behind_many_that_ended_after_it() {
     let cluster = Cluster::start_with(QUICK);
     let older = Vec::from_iter((0..12).map(|_| cluster.submit("timer 10000000 --name soak")));

@@ -5,11 +5,12 @@ use std::{
     os::unix::fs::{PermissionsExt, symlink},
 };
 
+use kiln_test_modules::FILES_TOOL;
 use serde_json::{Value, json};
 
 use super::{QUICK, User};
 use crate::{
-    harness::{Cluster, text, wait_until},
+    harness::{Cluster, Running, text, wait_until, words},
     quotas::stored_bytes,
 };
 
@@ -53,6 +54,41 @@ fn part_of_a_job_or_of_a_tree_is_listed_and_fetched_by_its_path() {
     ada.run("publish_text nightly text --name ada");
     ada.kiln("get ada:nightly -o lost").fails("ambiguous_name");
     assert!(!fs::exists(cluster.path("lost")).unwrap());
+}
+
+#[test]
+fn the_handle_of_an_entry_of_an_output_or_of_a_stored_tree_works_by_itself() {
+    let cluster = Cluster::start_with(QUICK);
+    let (ci, ada) = (User::add(&cluster, "ci"), User::add(&cluster, "ada"));
+    let steps = ["mkdir bin", "write bin/game gold", "write bin/map sky", "write bin/tune loud"];
+    let mut exec = cluster.command(&words("exec --name nightly --public"));
+    Running::start(exec.env("KILN_CLUSTER", &ci.dir).arg("--json").arg(FILES_TOOL).args(steps))
+        .ok();
+    let handle = |place: &str, at: usize| {
+        text(&ci.kiln(&format!("ls {place}")).ok()["entries"][at]["handle"])
+    };
+
+    ada.kiln(&format!("get {} -o game", handle("nightly:bin", 0))).ok();
+    assert_eq!(fs::read(cluster.path("game")).unwrap(), b"gold");
+    ci.kiln(&format!("pin {}", handle("nightly:bin", 1))).ok();
+    ci.kiln(&format!("exec --dir {}::/in {FILES_TOOL} name", handle("nightly", 0))).ok();
+
+    cluster.write("art/maps/sea", "blue");
+    let tree = text(&ci.kiln("put art").ok()["handle"]);
+    ci.kiln(&format!("get {} -o maps", handle(&tree, 0))).ok();
+    assert_eq!(fs::read(cluster.path("maps/sea")).unwrap(), b"blue");
+}
+
+#[test]
+fn to_unpin_a_name_whose_latest_job_has_no_pin_names_the_job_that_has() {
+    let cluster = Cluster::start_with(QUICK);
+    let ada = User::add(&cluster, "ada");
+    let old = ada.run("add 1 2 --name nightly");
+    ada.kiln("pin nightly").ok();
+    ada.run("add 3 4 --name nightly");
+    assert!(ada.kiln("unpin nightly").fails("ambiguous_name").to_string().contains(&old));
+    assert_eq!(ada.kiln(&format!("unpin {old}")).ok()["was_pinned"], true);
+    assert_eq!(ada.kiln("unpin nightly").ok()["was_pinned"], false);
 }
 
 #[test]

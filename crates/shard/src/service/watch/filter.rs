@@ -94,8 +94,10 @@ impl Matcher {
         let has_own = JobArchive::may_have_jobs_of(&peer.name);
         let sees_all = peer.role != Role::User;
         let wants_own = user.is_none_or(|user| may_act_for(peer, user));
+        let least_rank = self.filter.least_rank_in_name;
         move |segment| {
             has_users.as_ref().is_none_or(|test| test(segment))
+                && segment.highest_rank.is_none_or(|it| it >= least_rank)
                 && (sees_all || segment.has_public_jobs || wants_own && has_own(segment))
         }
     }

@@ -181,6 +181,8 @@ impl Search {
                 Err(BlobError::Lost) => {
                     let ended_by = self.archive.latest_end_unix_us(number.saturating_add(1));
                     page.unreadable_ended_by_unix_us.get_or_insert(ended_by);
+                    let rank = segment.highest_rank.unwrap_or(u64::MAX);
+                    page.unreadable_rank = page.unreadable_rank.max(rank);
                 }
                 Err(error) => return Err(error),
             }

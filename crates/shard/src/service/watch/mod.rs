@@ -39,6 +39,7 @@ impl LocalShards {
         self.route(router, listing::search);
         self.route(router, listing::ids_between);
         self.route(router, naming::name);
+        self.route(router, naming::name_object);
         self.route(router, naming::objects);
         self.route(router, |inbox, peer, call: GetTasks| async move {
             let page = find_current(

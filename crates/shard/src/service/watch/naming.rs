@@ -5,9 +5,10 @@ use std::sync::Arc;
 use kiln_ledger::Job;
 use kiln_net::Peer;
 use kiln_protocol::{
+    NotLeader,
     audit::AuditAction,
     outcomes::{JobObjects, JobObjectsPage},
-    watch::{NameInJob, Naming},
+    watch::{NameInJob, NameObject, Naming},
 };
 use kiln_types::{Handle, Home, Object};
 
@@ -78,6 +79,15 @@ pub(super) async fn name(inbox: Inbox, peer: Arc<Peer>, call: NameInJob) -> Look
         }
         false => Naming::Absent,
     }))
+}
+
+pub(super) async fn name_object(
+    inbox: Inbox,
+    peer: Arc<Peer>,
+    NameObject { object, .. }: NameObject,
+) -> Result<bool, NotLeader> {
+    let services = inbox.ask(|leader, _| leader.services()).await?;
+    Ok(matches!(object.home, Home::Pack { .. }) && services.name(&peer.name, object).await?)
 }
 
 fn search(job: &Job, handle: Handle, from: usize) -> Result<Object, Naming> {

@@ -8,7 +8,7 @@ use kiln_protocol::{
 };
 use kiln_types::{Cap, Failure, JobId, NAMED_OBJECTS, NodeId, ObjectKind, Outcome, Spec};
 
-use crate::archive::references::{failing_code, streams_of};
+use crate::archive::references::{command_error, streams_of};
 
 /// A page ends after this many tasks have been looked at, whether or not they were wanted.
 /// That keeps the leader's pause to a millisecond or two.
@@ -64,7 +64,7 @@ fn scan(
         let is_selected = select != Select::Failures
             || has_failed
             || task.has_children()
-            || failing_code(task).is_some();
+            || command_error(task).is_some();
         if task.history.version > since && is_selected {
             handles += task.spec.args.tasks.len();
             views.extend(task_view(job, position, select == Select::WithLogs));
@@ -87,7 +87,7 @@ pub(super) fn job_view(id: JobId, job: &Job, unix_us: u64) -> JobView {
         counts: job.counts,
         running: activity.running.len() as u64,
         waiting: activity.waiting,
-        failed: activity.failed + u64::from(failing_code(root).is_some()),
+        failed: activity.failed + u64::from(command_error(root).is_some()),
         cancelled: activity.cancelled,
         version: activity.version,
     }
@@ -108,7 +108,7 @@ fn task_view(job: &Job, position: usize, with_logs: bool) -> Option<TaskView> {
         Some(Outcome::Failed(failure)) => Some(failure.message.as_str()),
         _ => None,
     };
-    let exit = failing_code(task).map(|code| format!("it exited with code {code}"));
+    let exit = command_error(task);
     let is_command = exit.is_some() || with_logs && is_command(&task.spec);
     let streams = streams_of(task).filter(|_| is_command && with_logs);
     Some(TaskView {

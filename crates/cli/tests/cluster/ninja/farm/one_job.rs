@@ -48,3 +48,32 @@ fn a_build_stops_when_its_job_is_cancelled_or_its_deadline_passes() {
     assert!(said.contains("deadline has passed"), "{said}");
     assert_eq!(states(&site), ["failed", "cancelled"]);
 }
+
+#[test]
+fn a_build_that_ends_while_its_cluster_is_down_is_recorded_as_succeeded_once_that_is_back() {
+    let site = site();
+    site.write("src/a.c", "echo >$1");
+    site.describe(&format!(
+        "{RULES}rule here\n  command = touch begun; until test -e go; do sleep 0.1; done; cp $in $out\n\
+        build a.o: cc ../src/a.c\nbuild game: here a.o"
+    ));
+    let running = site.start_kiln(&["--local", "here"]);
+    wait_until("the last step has begun", || std::fs::exists(site.path("build/begun")).unwrap());
+    site.cluster.kiln(&["cluster", "down"]).ok();
+    site.write("build/go", "");
+    let job = text(&running.ok()["job"]);
+    site.cluster.up();
+    site.cluster.kiln(&["join", &job]).ok();
+}
+
+#[test]
+fn a_named_build_is_recorded_though_no_node_could_help_and_fails_if_it_cannot_be() {
+    let site = Site::without_cluster();
+    site.describe("rule here\n  command = touch $out\nbuild game: here");
+    let build = || site.cluster.kiln(&["ninja", "-C", &site.path("build"), "--name", "nightly"]);
+    assert_eq!(build().fails("not_recorded")["ran"], 1);
+
+    site.cluster.kiln(&["cluster", "up", "--nodes", "1"]).ok();
+    let job = build().ok()["job"].take();
+    assert_eq!(site.cluster.kiln(&["join", "nightly"]).ok()["job"], job);
+}
