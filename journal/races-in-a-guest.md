@@ -32,6 +32,8 @@ A future that is polled in vain twice, with no race won meanwhile, releases the 
 | `crates/python/tests/races.py`, 3,000 seeds | `timeout`, `wait_for`, `shield`, `gather`, `TaskGroup`, `as_completed` and busy parents. Each run must repeat exactly. | The same |
 | `crates/shard/tests/shard/timers.rs`, 60 seeds | Spawns, timers, polls, waits and restarts, on a real worker and shard | The real order of ends |
 
+With format 13's executor, each of the Rust test's eight threads met a wrong answer within its first four seeds.
+
 Python's loop needed no change. Its timeout cancels the work as the timer is heard, so no race can begin after both ends.
 
 ## Modules of older SDKs
