@@ -53,6 +53,20 @@ def wrong_looks(inputs: list[list[Mounted]], notes: list[bytes], observed: bytes
     return problems
 
 
+def wrong_looks_in_test(inputs: list[list[Mounted]], notes: list[bytes]) -> dict[int | None, str]:
+    """Under `kiln.testing`, all else is on this machine. So the notes are only of looks near inputs."""
+    problems: dict[int | None, str] = {}
+    for index, text in enumerate(notes):
+        own = inputs[index]
+        traced = [it for it in own if it.name and isinstance(it.object, Blob) and any(origins_of(it.object, it.name))]
+        for note in os.fsdecode(text).split("\0")[:-1]:
+            kind, _, path = note.partition(" ")
+            problem = _home.problem_near_script(path, True) if note == f"listing {WORK}/{index}" else None
+            if problem := problem or missed_neighbour(traced, index, path, kind):
+                problems.setdefault(index, problem)
+    return problems
+
+
 def starts_of(path: str) -> list[str]:
     return ["/".join(path.split("/")[:end]) for end in (2, 3)]
 

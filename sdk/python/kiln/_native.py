@@ -222,10 +222,12 @@ def read_results(function: NativeFunction[Any], items: list[Item], output: Outpu
     forward(output)
     place, hint = function.place("return"), function.hint_for_caller("return")
     outcomes = _wire.decode((Blob._held(made["results"][1]).read_bytes(), [], []))
+    inputs, notes = [it.inputs for it in items], [it[-1] for it in outcomes]
     problems: dict[int | None, str] = {}
     if output._observed:
-        notes = [it[-1] for it in outcomes]
-        problems = _looks.wrong_looks([it.inputs for it in items], notes, output._observed.read_bytes())
+        problems = _looks.wrong_looks(inputs, notes, output._observed.read_bytes())
+    elif _project.is_in_test:
+        problems = _looks.wrong_looks_in_test(inputs, notes)
     if None in problems:
         raise TaskError(function.name, "error", problems[None], [], only)
     has_left = function.out and (WORK[1:] in output.files or INPUTS[1:] in output.files)

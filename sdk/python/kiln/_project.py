@@ -21,6 +21,8 @@ NATIVE_PACKAGES = "PIL cv2 matplotlib numpy pandas scipy skimage sklearn torch".
 # The folder whose files are the user's own. A test sets it.
 root = MOUNT
 is_in_task = IS_WASM or "KILN_IN_TASK" in os.environ
+# Whether `kiln.testing.run` is running in this process.
+is_in_test = False
 # The id of the project's tree, which each child is given in turn.
 code: _host.Id | None = None
 # Whether `_files` checks an async task's looks at files.
@@ -42,7 +44,7 @@ def unwatched() -> Iterator[None]:
 
 
 def know_tree(tree: _host.Id) -> None:
-    if IS_WASM and tree != code and len(known_trees) < MAX_KNOWN_TREES:
+    if (IS_WASM or is_in_test) and tree != code and len(known_trees) < MAX_KNOWN_TREES:
         known_trees[tree] = None
 
 

@@ -12,6 +12,7 @@ from __future__ import annotations
 import contextlib
 import faulthandler
 import gc
+import io
 import marshal
 import os
 import shutil
@@ -49,6 +50,20 @@ def main_in_test(root: str, folder: str, name: str) -> NoReturn:
     _project.root = folder
     os.mkdir(root + ITEM)
     os.environ["TMPDIR"] = f"{root}{ITEM}/tmp"
+
+    def note(kind: str, path: str) -> None:
+        if path.startswith((f"{root}{WORK}/", f"{root}{INPUTS}/")):
+            with io.FileIO(root + _watch.NOTES, "a") as file:
+                file.write(os.fsencode(f"{kind} {path.removeprefix(root)}\0"))
+
+    def note_listing(event: str, args: tuple[Any, ...]) -> None:
+        if event in ("os.listdir", "os.scandir") and not isinstance(args[0], int):
+            note("listing", os.path.abspath(os.fsdecode(args[0] or ".")))
+
+    # On a cluster, the sandbox notes these looks near inputs.
+    sys.addaudithook(note_listing)
+    _watch.note = lambda _, path: note("path", path)
+    _watch.watch_paths()
     run_batch(root, name)
 
 

@@ -206,8 +206,12 @@ def install() -> None:
 
 
 def install_natively() -> None:
-    """Watches paths too, which crates/python/guest/files.c does for an async task."""
     install()
+    watch_paths()
+
+
+def watch_paths() -> None:
+    """crates/python/guest/files.c does this for an async task."""
     for name in ("access", "listdir", "lstat", "open", "scandir", "stat"):
         plain = getattr(os, name)
         setattr(os, name, watched := Watched(plain, "os"))

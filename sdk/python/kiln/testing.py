@@ -63,13 +63,15 @@ def run(function: Function[T], /, *args: Any, published: dict[str, Blob | Tree] 
     # A notebook's own loop is running already.
     outer_loop = asyncio._get_running_loop()
     asyncio._set_running_loop(None)
+    _project.is_in_test = True
     try:
         result: T = context.run(new_loop().run_until_complete, submit())
     except TaskError as error:
         raise error.with_traceback(None) from None
     finally:
         asyncio._set_running_loop(outer_loop)
-        _project.root = former_root
+        _project.root, _project.is_in_test = former_root, False
+        _project.known_trees.clear()
     if published is not None:
         published.update(top.outputs())
     return result

@@ -1,5 +1,6 @@
 //! Native Python tasks, the client and the examples. These use this machine's `python3`.
 
+mod differential;
 mod images;
 
 use std::{
@@ -183,6 +184,10 @@ fn a_native_task_cannot_miss_a_file_beside_its_input() {
     let alone = |path| run(&format!("has_settings {} false", cluster.path(path)));
     assert_says(&alone("texts/a/a.txt").fails("error"), &["missed `a.json`"]);
     assert_eq!(alone("texts/b/b.txt").ok()["result"], false);
+    let test = "import kiln, sidecars, sys\nfor how in (False, 'here'), (True, 'here'), (False, 'below'):\n \
+        missed, absent = kiln.testing.run(sidecars.outcomes, sys.argv[1], *how)\n \
+        assert 'missed `a/a.json`' in missed and absent == 'False', (missed, absent)";
+    python(&cluster, HERE, "".as_ref(), &["-c", test, &cluster.path("texts")]);
 }
 
 #[test]
