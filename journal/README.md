@@ -48,6 +48,8 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [last-designs-tested](last-designs-tested.md) | What `kiln ninja` sends, names, restores and a farm's start, tested independently |
 | [scripts-and-tests](scripts-and-tests.md) | The Rust test that replaced each script of a fixed bug |
 | [ci-failures](ci-failures.md) | Which tests that failed by timing showed a race, and which only a starved machine |
+| [races-in-a-guest](races-in-a-guest.md) | A guest meets the ends that it waits for one at a time |
+| [timers-are-times](timers-are-times.md) | A timer is a time on the shard's clock, and the ledger holds one alarm |
 
 | Data | |
 |---|---|
@@ -80,6 +82,10 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [collection](collection.md) | Collection, full disks, repair and scrub |
 | [compaction](compaction.md) | Pruning packs that are in use, why that loses nothing, and who pays for a shared pack |
 | [transport](transport.md) | Connections, and keeping control apart from bulk |
+| [replacing-a-users-file](replacing-a-users-file.md) | One rule for replacing a user's file |
+| [restore](restore.md) | A restore brings back all that it can |
+| [what-a-handle-cannot-say](what-a-handle-cannot-say.md) | Wrong results that no change to Kiln can tell from right ones |
+| [what-a-job-keeps](what-a-job-keeps.md) | What a finished job keeps |
 
 | Running tasks | |
 |---|---|
@@ -145,6 +151,12 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [python-tested](python-tested.md) | What an independent test of Python tasks tried, and the wrong values that it found |
 | [python-wrong-answers](python-wrong-answers.md) | The rules for skipped statements, data files, a batch's items and dataclasses |
 | [python-speed](python-speed.md) | Why a tiny Python task was slower on a quiet machine, and where the cook spends its time |
+| [ninja-exemptions](ninja-exemptions.md) | The exemptions from accepting a result |
+| [ninja-uploads](ninja-uploads.md) | One rule for what `kiln ninja` uploads |
+| [python-images](python-images.md) | What names a Python image, and where its libraries go |
+| [python-items](python-items.md) | Keeping the items of a Python batch apart |
+| [python-misses](python-misses.md) | Telling "not sent" from "absent" in Python tasks |
+| [python-on-wasm32](python-on-wasm32.md) | Giving an async Python task Linux's answers |
 
 | Speed | |
 |---|---|
@@ -218,6 +230,9 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [team-tested](team-tested.md) | An independent trial of those features |
 | [backup](backup.md) | What a backup has, how its folder is laid out, and why a restore only adds |
 | [page-address](page-address.md) | Where the page keeps its token, and when its server leaves |
+| [one-outcome](one-outcome.md) | One outcome for a command, and for a build |
+| [revoked-stays-revoked](revoked-stays-revoked.md) | Revoked stays revoked |
+| [which-job-is-meant](which-job-is-meant.md) | Choosing a job with no clock |
 
 ## Bugs
 
@@ -227,13 +242,19 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | | |
 |---|---|
 | [abandoned-nodes-outvote-the-forced](bugs/abandoned-nodes-outvote-the-forced.md) | After two of four were forced, the other two returned beside one old disk, and the jobs accepted since were lost |
+| [added-operators-job-fails-over-quota](bugs/added-operators-job-fails-over-quota.md) | An added operator's job failed with `over_quota` |
 | [advice-says-wait-for-replicas-that-are-cut](bugs/advice-says-wait-for-replicas-that-are-cut.md) | When two restarted replicas could not reach each other, every command said to wait for them to catch up |
 | [advised-force-recover-is-refused](bugs/advised-force-recover-is-refused.md) | On five or six machines, each `force-recover` command that `status` advised was refused |
+| [another-users-kiln-remote-uploads-your-keys](bugs/another-users-kiln-remote-uploads-your-keys.md) | Another user's `.kiln-remote` uploaded a project's keys |
+| [anothers-garbage-holds-up-small-jobs](bugs/anothers-garbage-holds-up-small-jobs.md) | One user's garbage made another's small jobs wait |
+| [any-node-may-be-called-alone](bugs/any-node-may-be-called-alone.md) | Any node could be told that it was alone |
 | [anyone-can-compute-a-tasks-random-key](bugs/anyone-can-compute-a-tasks-random-key.md) | Anyone could compute a task's random key |
 | [appended-archive-loses-earlier-members](bugs/appended-archive-loses-earlier-members.md) | An archive that a step appends to lost its earlier members |
+| [archive-loses-its-members-behind-a-variable](bugs/archive-loses-its-members-behind-a-variable.md) | An archive lost its members behind a variable |
 | [attribute-cuts-a-layers-long-name](bugs/attribute-cuts-a-layers-long-name.md) | An attribute that ended in a line break cut a layer's long name |
 | [audit-misses-repeated-unpin](bugs/audit-misses-repeated-unpin.md) | An operator ended a user's pin three times, and the audit log recorded it once |
 | [authority-cannot-make-an-operator](bugs/authority-cannot-make-an-operator.md) | Once the last operator's credential was revoked or lost, the authority's key could not make another |
+| [backup-deletes-what-a-forced-recovery-lost](bugs/backup-deletes-what-a-forced-recovery-lost.md) | A nightly backup deleted the only copy of what a forced recovery had lost |
 | [blob-in-json-like-enum-still-becomes-a-map](bugs/blob-in-json-like-enum-still-becomes-a-map.md) | A blob in a JSON-like untagged enum still silently becomes a map |
 | [blob-in-tagged-enum-becomes-another-blob](bugs/blob-in-tagged-enum-becomes-another-blob.md) | A `Blob` in a newtype variant of an enum with a `tag` reached the other task as a different blob |
 | [blob-in-untagged-enum-becomes-another-variant](bugs/blob-in-untagged-enum-becomes-another-variant.md) | Between tasks, a `Blob` in an untagged enum can arrive as an earlier variant |
@@ -250,6 +271,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [call-into-a-module-runs-a-namesake](bugs/call-into-a-module-runs-a-namesake.md) | `texture::cook(png).module(&blob)` ran another crate's `cook` |
 | [cancel-acknowledged-to-another-attempt](bugs/cancel-acknowledged-to-another-attempt.md) | An attempt could take the acknowledgement of its predecessor's cancel for its own |
 | [cancel-below-a-straggler-cancels-another-step](bugs/cancel-below-a-straggler-cancels-another-step.md) | A cancel below a straggler also cancelled another step |
+| [cancel-by-name-hits-an-older-job](bugs/cancel-by-name-hits-an-older-job.md) | `kiln cancel nightly` cancelled an older job |
 | [cancel-of-a-finished-task-fails-the-restarted-job](bugs/cancel-of-a-finished-task-fails-the-restarted-job.md) | A cancel that had come too late took effect after a restart |
 | [cancel-of-a-forgotten-id-misses](bugs/cancel-of-a-forgotten-id-misses.md) | A cancel by a forgotten id was acknowledged, and missed the task's replacement |
 | [cancel-spreads-to-lookalikes](bugs/cancel-spreads-to-lookalikes.md) | A client's cancel spread to other calls of the same entrypoint |
@@ -258,6 +280,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [cargo-test-leaves-mounts-in-tmp](bugs/cargo-test-leaves-mounts-in-tmp.md) | `cargo test` left copies of mounted trees in the temporary folder |
 | [carry-fails-on-a-healthy-cluster](bugs/carry-fails-on-a-healthy-cluster.md) | `carry.py` failed on a healthy cluster |
 | [carry-says-done-too-soon](bugs/carry-says-done-too-soon.md) | `carry.py` exited 0 with pins and jobs left behind |
+| [ccache-settings-are-dropped-on-the-cluster](bugs/ccache-settings-are-dropped-on-the-cluster.md) | ccache's settings were dropped on the farm |
 | [change-by-another-target-is-never-noticed](bugs/change-by-another-target-is-never-noticed.md) | A change by another target was never noticed |
 | [chmod-of-a-moved-file-is-lost](bugs/chmod-of-a-moved-file-is-lost.md) | A `chmod` was lost if `kiln exec -o` was moving that file |
 | [chmod-or-touch-parts-a-hard-link](bugs/chmod-or-touch-parts-a-hard-link.md) | `chmod` or `touch` parted a file from a hard link outside the mounts (*partly*) |
@@ -320,12 +343,15 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [commands-fail-on-non-blocking-pipes](bugs/commands-fail-on-non-blocking-pipes.md) | `kiln exec` and `kiln put -` failed on a pipe that was non-blocking |
 | [compactor-trusts-an-overpruned-copy](bugs/compactor-trusts-an-overpruned-copy.md) | Compaction deleted a pinned upload from every node, on the word of a copy that lacked it |
 | [compile-gives-another-users-random-key](bugs/compile-gives-another-users-random-key.md) | A compile gave one user another's random bytes (*partly*) |
+| [compile-is-reused-with-its-old-date](bugs/compile-is-reused-with-its-old-date.md) | A compile that used `__TIME__` was reused with its old date |
+| [compile-with-a-tilde-takes-the-systems-header](bugs/compile-with-a-tilde-takes-the-systems-header.md) | A compile with a tilde took the system's header |
 | [confined-recheck-is-cut-off](bugs/confined-recheck-is-cut-off.md) | A recheck under overlays dropped files, ignored locks and repeated deployments |
 | [copied-header-fails-under-pragma-once](bugs/copied-header-fails-under-pragma-once.md) | A copied `#pragma once` header failed the compile |
 | [copied-local-cluster-takes-over](bugs/copied-local-cluster-takes-over.md) | A copy of a local cluster, given other ports, takes the original's place |
 | [copied-node-votes-twice-and-loses-jobs](bugs/copied-node-votes-twice-and-loses-jobs.md) | A node's folder was copied to a new machine, the old one booted again, and accepted jobs were lost |
 | [copied-time-stays-stale](bugs/copied-time-stays-stale.md) | A copy kept the old time of an undeclared input *(partly)* |
 | [copies-count-on-a-node-that-loses-large-packets](bugs/copies-count-on-a-node-that-loses-large-packets.md) | Copies count on a node that cannot serve them |
+| [copy-lacks-extended-attributes](bugs/copy-lacks-extended-attributes.md) | A native command's copy of a file lacks its extended attributes |
 | [copy-loses-executable-only-on-cluster](bugs/copy-loses-executable-only-on-cluster.md) | `cargo test` kept a copied script executable, and let a task catch a panic |
 | [core-client-aborts-at-exit](bugs/core-client-aborts-at-exit.md) | A client that had done its work sometimes died of SIGABRT as it exited |
 | [core-large-farm-falsely-full](bugs/core-large-farm-falsely-full.md) | A put called a large farm full although its new nodes were empty |
@@ -345,10 +371,12 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [deleted-clusters-nodes-overwrite-the-next](bugs/deleted-clusters-nodes-overwrite-the-next.md) | A deleted cluster's nodes overwrote the next one's ledger |
 | [deleted-job-defeats-reuse](bugs/deleted-job-defeats-reuse.md) | A result was not reused if its job was deleted just after it ended |
 | [depfile-that-names-a-phony](bugs/depfile-that-names-a-phony.md) | A depfile that named a phony output made its step stale for ever |
+| [dir-option-uploads-its-kilnignored-neighbours](bugs/dir-option-uploads-its-kilnignored-neighbours.md) | `--dir` uploaded its ignored neighbours |
 | [diskless-holders-are-never-repaired](bugs/diskless-holders-are-never-repaired.md) | Packs whose holders had all been given `disk_bytes = 0` were never copied |
 | [diskless-machine-makes-empty-disks-full](bugs/diskless-machine-makes-empty-disks-full.md) | A second machine without a disk makes every write fail as if the disks were full |
 | [diskless-rack-stops-all-repair](bugs/diskless-rack-stops-all-repair.md) | A rack of nodes without disks stops all repair |
 | [dotdot-mount-overwrites-ignored-file](bugs/dotdot-mount-overwrites-ignored-file.md) | `kiln exec --dir tools/../game` overwrote a file that `.kilnignore` hid, and made a private file readable by all |
+| [download-overwrites-without-a-copy](bugs/download-overwrites-without-a-copy.md) | `kiln exec -o` and `kiln get -o` overwrote any file that was not mounted |
 | [download-step-leaves-an-empty-file](bugs/download-step-leaves-an-empty-file.md) | A step that downloads left an empty file |
 | [drain-hangs-while-a-shard-of-two-grows](bugs/drain-hangs-while-a-shard-of-two-grows.md) | In a farm of two, a drain that begins while the new node's replica catches up never ends |
 | [drain-leaves-too-few-stores](bugs/drain-leaves-too-few-stores.md) | A drain that leaves one store, or too little room, never ends |
@@ -358,14 +386,17 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [drain-waits-for-an-overpruned-copy](bugs/drain-waits-for-an-overpruned-copy.md) | `cluster drain` never returned for a node whose copy of a pack had been pruned before the pack came back whole |
 | [drained-nodes-result-is-lost-with-one-rack](bugs/drained-nodes-result-is-lost-with-one-rack.md) | A draining node's result is joined with every copy in one rack |
 | [dyndep-build-fails-unless-every-step-is-sent](bugs/dyndep-build-fails-unless-every-step-is-sent.md) | A dyndep file failed the build unless all its steps were sent |
-| [early-child-overtakes-siblings](bugs/early-child-overtakes-siblings.md) | A child that was queued early overtook its siblings |
 | [each-publisher-pays-for-the-same-data](bugs/each-publisher-pays-for-the-same-data.md) | Each task that published a part of one free result was charged for all of it |
 | [each-read-waits-for-dead-holders](bugs/each-read-waits-for-dead-holders.md) | After a lost input had been stored again, each read of it still waited for its dead holders |
+| [early-child-overtakes-siblings](bugs/early-child-overtakes-siblings.md) | A child that was queued early overtook its siblings |
 | [early-failures-fill-a-parents-memory](bugs/early-failures-fill-a-parents-memory.md) | One late child still filled the memory of a parent that joins in order, if the others failed |
 | [edit-during-exec-leaves-a-stale-output](bugs/edit-during-exec-leaves-a-stale-output.md) | An edit during `kiln exec` left a stale output that looked fresh |
 | [edit-to-a-patched-file-fails-the-build](bugs/edit-to-a-patched-file-fails-the-build.md) | An edit to a patched file failed the build |
+| [emacs-line-in-gitignore-uploads-an-ignored-key](bugs/emacs-line-in-gitignore-uploads-an-ignored-key.md) | An Emacs line in `.gitignore` uploaded an ignored key, or kept a tarball off the farm |
 | [ended-tasks-count-as-waiting](bugs/ended-tasks-count-as-waiting.md) | Tasks that had ended were still counted as waiting |
 | [equal-calls-swap-without-a-transcript](bugs/equal-calls-swap-without-a-transcript.md) | Equal calls got each other's children after an upgrade or a retry |
+| [error-under-an-alias-succeeds](bugs/error-under-an-alias-succeeds.md) | A task that returned `Err` through an alias succeeded |
+| [evictable-results-fill-the-disks](bugs/evictable-results-fill-the-disks.md) | A burst of writes onto evictable results filled the disks |
 | [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota |
 | [exec-changes-a-file-outside-its-mounts](bugs/exec-changes-a-file-outside-its-mounts.md) | `kiln exec -o` gave a file outside its mounts another file's mode and time |
 | [exec-drops-a-files-attributes](bugs/exec-drops-a-files-attributes.md) | Editing or moving a file dropped its extended attributes (*partly*) |
@@ -377,20 +408,25 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [exec-loses-times-of-folders](bugs/exec-loses-times-of-folders.md) | `kiln exec -o` lost the times of folders and symlinks |
 | [exec-output-dates-everything-now](bugs/exec-output-dates-everything-now.md) | `kiln exec -o` dated every file now |
 | [exec-output-fails-across-mounts](bugs/exec-output-fails-across-mounts.md) | `kiln exec -o` cannot write into a subfolder that is a mount |
+| [exec-overwrites-a-file-that-another-mount-hid](bugs/exec-overwrites-a-file-that-another-mount-hid.md) | `kiln exec -o` overwrote a file that another mount hid |
 | [exec-overwrites-a-later-save](bugs/exec-overwrites-a-later-save.md) | `kiln exec -o .` overwrote a save that was made while it ran |
+| [exec-overwrites-an-ignored-or-new-file](bugs/exec-overwrites-an-ignored-or-new-file.md) | `kiln exec -o` overwrote an ignored or new file of a mounted folder |
 | [exec-overwrites-ignored-file](bugs/exec-overwrites-ignored-file.md) | `kiln exec --dir .::/ -o .` overwrote a file that `.kilnignore` had hidden from the program |
 | [exec-parts-a-link-when-the-old-name-gets-a-copy](bugs/exec-parts-a-link-when-the-old-name-gets-a-copy.md) | A moved file was parted from its outside link if its old name got a copy |
+| [exec-refuses-a-moved-folder-with-attributes](bugs/exec-refuses-a-moved-folder-with-attributes.md) | `kiln exec -o` refuses some harmless moves of files with attributes |
 | [exec-refuses-folder-above](bugs/exec-refuses-folder-above.md) | `kiln exec --dir ../src` failed with a backtrace of the program |
 | [exec-refuses-its-own-key](bugs/exec-refuses-its-own-key.md) | `kiln exec` refused its own key |
-| [exec-refuses-a-moved-folder-with-attributes](bugs/exec-refuses-a-moved-folder-with-attributes.md) | `kiln exec -o` refuses some harmless moves of files with attributes |
 | [exec-refuses-to-remove-a-linked-file](bugs/exec-refuses-to-remove-a-linked-file.md) | `kiln exec -o` refuses some harmless results for a linked file |
 | [exec-replaces-a-file-behind-a-symlink](bugs/exec-replaces-a-file-behind-a-symlink.md) | `kiln exec -o` replaced a file behind a mounted symlink |
+| [exec-reverts-a-chmod](bugs/exec-reverts-a-chmod.md) | `kiln exec -o` reverted a `chmod -x` |
 | [exec-reverts-a-file-that-was-only-read](bugs/exec-reverts-a-file-that-was-only-read.md) | `kiln exec -o` reverted a file that the program had only read |
 | [external-project-never-settles](bugs/external-project-never-settles.md) | An `ExternalProject` was configured in every build |
 | [failed-archiving-eats-the-quota](bugs/failed-archiving-eats-the-quota.md) | Failed tries to archive a finished job kept its user's quota full of garbage |
+| [failed-command-is-shown-as-succeeded](bugs/failed-command-is-shown-as-succeeded.md) | A command that exited with an error was shown as succeeded |
 | [failed-commands-output-goes-after-a-day](bugs/failed-commands-output-goes-after-a-day.md) | A failed command's output went after a day, though its job was kept for seven |
 | [failed-detour-panics](bugs/failed-detour-panics.md) | A node panicked if a call's detour failed, and then its stalled direct link did too |
 | [failed-join-deletes-a-nodes-config](bugs/failed-join-deletes-a-nodes-config.md) | A `cluster join` that was refused deleted a running node's `node.toml` |
+| [failed-nightly-is-fetched-with-exit-0](bugs/failed-nightly-is-fetched-with-exit-0.md) | A failed command was joined and fetched with exit code 0 |
 | [failed-run-deletes-output-on-a-mount](bugs/failed-run-deletes-output-on-a-mount.md) | A `kiln run` that could not write into a mounted subfolder first deleted old outputs there |
 | [failed-tasks-names-replace-good-ones](bugs/failed-tasks-names-replace-good-ones.md) | A name from below a failed task replaced a good one |
 | [failed-write-across-mounts-is-not-undone](bugs/failed-write-across-mounts-is-not-undone.md) | A failed `kiln exec -o` left a file on another mount overwritten |
@@ -428,6 +464,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [full-nodes-multiply-a-puts-charge](bugs/full-nodes-multiply-a-puts-charge.md) | A put was charged for a copy on each full node that refused it |
 | [garbage-fails-a-job-that-keeps-nothing](bugs/garbage-fails-a-job-that-keeps-nothing.md) | Garbage fails a job that keeps nothing |
 | [gatherer-of-small-blobs-cannot-be-recomputed](bugs/gatherer-of-small-blobs-cannot-be-recomputed.md) | A task that gathered many small blobs into a tree could no longer be computed again |
+| [generated-file-passes-for-a-source](bugs/generated-file-passes-for-a-source.md) | What CMake wrote passed for a source |
 | [get-never-finds-the-new-leader](bugs/get-never-finds-the-new-leader.md) | `kiln get` never finds a new leader |
 | [get-over-quota-says-unknown-object](bugs/get-over-quota-says-unknown-object.md) | `kiln get` called a small inner result unknown if its user was over quota |
 | [git-step-misses-the-index-and-nested-tags](bugs/git-step-misses-the-index-and-nested-tags.md) | A step that asks Git missed the index and nested tags |
@@ -435,6 +472,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [go-program-with-dir-dot-uses-wrong-file](bugs/go-program-with-dir-dot-uses-wrong-file.md) | With `kiln exec --dir .`, a Go program that named `.gen/v.js` read and wrote `gen/v.js` |
 | [go-program-without-build-id-writes-into-a-mount](bugs/go-program-without-build-id-writes-into-a-mount.md) | A Go program that was linked with `-buildid=` still wrote `index.js` as `in/dex.js` |
 | [go-program-writes-into-a-mount](bugs/go-program-writes-into-a-mount.md) | With a mount at `/in`, esbuild's `index.js` was written as `in/dex.js` |
+| [gold-links-another-library-than-ninja](bugs/gold-links-another-library-than-ninja.md) | gold linked another library than under Ninja |
 | [guest-crash-called-stack-overflow](bugs/guest-crash-called-stack-overflow.md) | A program's bad pointer was called a stack overflow |
 | [guest-deleted-files-still-count](bugs/guest-deleted-files-still-count.md) | Deleted files still counted against a program's memory |
 | [guest-dry-run-wedge](bugs/guest-dry-run-wedge.md) | A child's dry run could not be stopped inside a WASI call, and wedged a node's guest threads |
@@ -451,19 +489,27 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [guest-some-becomes-none](bugs/guest-some-becomes-none.md) | `Some(None)`, `Some(())` and the like arrived as `None` |
 | [guest-time-limit-in-host-call](bugs/guest-time-limit-in-host-call.md) | The time limit was not checked inside a long WASI call |
 | [half-caught-up-witness-loses-jobs](bugs/half-caught-up-witness-loses-jobs.md) | A witness that still held an undo let a change of voters finish, and one old disk then lost joined jobs |
-| [harness-puts-an-old-cache-in-a-wiped-folder](bugs/harness-puts-an-old-cache-in-a-wiped-folder.md) | The long run of the fault harness failed on a wiped node that would not start |
 | [half-deaf-follower-keeps-its-replica](bugs/half-deaf-follower-keeps-its-replica.md) | A follower that loses large packets keeps its replica |
+| [harness-puts-an-old-cache-in-a-wiped-folder](bugs/harness-puts-an-old-cache-in-a-wiped-folder.md) | The long run of the fault harness failed on a wiped node that would not start |
 | [hashmap-argument-defeats-reuse](bugs/hashmap-argument-defeats-reuse.md) | A cached task that was given a `HashMap` ran again in every job |
+| [header-that-a-commit-names-is-uploaded](bugs/header-that-a-commit-names-is-uploaded.md) | A generated header that a `Makefile` named was uploaded |
+| [header-with-a-caret-is-an-unknown-target](bugs/header-with-a-caret-is-an-unknown-target.md) | `a.h^` was an unknown target |
 | [host-name-with-ipv6-never-starts](bugs/host-name-with-ipv6-never-starts.md) | A farm that was planned with host names never started, if they also had IPv6 addresses |
 | [hung-disk-is-never-quarantined](bugs/hung-disk-is-never-quarantined.md) | A node whose disk hung was never quarantined, and its tasks hung with it |
+| [image-build-does-not-send-the-projects-sources](bugs/image-build-does-not-send-the-projects-sources.md) | Under `--image`, a deep build folder lost the project's sources |
+| [image-build-uses-your-own-compiler](bugs/image-build-uses-your-own-compiler.md) | Under `--image`, a compile used this machine's compiler |
 | [image-file-changed-through-a-mapping](bugs/image-file-changed-through-a-mapping.md) | An image kept the old bytes of a file that was changed through a mapping |
 | [image-import-garbles-sparse-files](bugs/image-import-garbles-sparse-files.md) | `kiln image import` garbled sparse files |
+| [image-lacks-commands-that-begin-with-pip](bugs/image-lacks-commands-that-begin-with-pip.md) | An image lacked commands that begin with `pip` |
+| [images-disregard-kilnignore](bugs/images-disregard-kilnignore.md) | Images disregarded `.kilnignore` |
 | [images-folders-have-made-up-times](bugs/images-folders-have-made-up-times.md) | An image's folders and symlinks had made-up times |
 | [install-ships-the-unsigned-program](bugs/install-ships-the-unsigned-program.md) | `sign` and then `install` installed the unsigned program |
 | [interrupted-build-leaves-stale-code](bugs/interrupted-build-leaves-stale-code.md) | After a build was interrupted, the next could keep the code of a folder that had been replaced |
 | [interrupted-generator-leaves-half-an-output](bugs/interrupted-generator-leaves-half-an-output.md) | An interrupted generator left half an output |
 | [interrupted-remove-cannot-be-finished](bugs/interrupted-remove-cannot-be-finished.md) | A `cluster remove` that was interrupted near its end could never be finished |
 | [introduction-hides-a-restart](bugs/introduction-hides-a-restart.md) | A restart went uncounted if a receipt told of it first |
+| [job-from-before-upgrade-cannot-be-backed-up](bugs/job-from-before-upgrade-cannot-be-backed-up.md) | A job from before an upgrade lost its logs, and failed every backup |
+| [job-list-click-opens-another-job](bugs/job-list-click-opens-another-job.md) | A click in the list of jobs opened another job if one arrived meanwhile |
 | [joined-small-blobs-fail-a-parents-log](bugs/joined-small-blobs-fail-a-parents-log.md) | A task that held many small blobs failed with `over_quota` for a log of 6 KB |
 | [joint-swap-cannot-be-forced](bugs/joint-swap-cannot-be-forced.md) | A shard that loses its newcomer and one other voter during a drain cannot be forced to recover |
 | [k1-stalled-commit](bugs/k1-stalled-commit.md) | A job was accepted after its argument had been collected |
@@ -519,22 +565,27 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k56-paused-node-keeps-a-cancelled-guest](bugs/k56-paused-node-keeps-a-cancelled-guest.md) | A paused node keeps a cancelled guest until it wakes (*open*) |
 | [k6-index-trusted-without-proof](bugs/k6-index-trusted-without-proof.md) | The index of files gave old bytes on a slow network file system, and after a mapped write that was not written back |
 | [k64-sixteen-users-take-all-connections](bugs/k64-sixteen-users-take-all-connections.md) | Sixteen users can take all of a node's connections for users (*open*) |
-| [k69-anothers-unpin-takes-a-user-over-quota](bugs/k69-anothers-unpin-takes-a-user-over-quota.md) | One user's unpin took another past their quota (*partly*) |
 | [k68-often-paused-leader-stays](bugs/k68-often-paused-leader-stays.md) | A leader that is paused briefly and often stays, and is called healthy |
+| [k69-anothers-unpin-takes-a-user-over-quota](bugs/k69-anothers-unpin-takes-a-user-over-quota.md) | One user's unpin took another past their quota (*partly*) |
 | [k7-superseded-attempts-record](bugs/k7-superseded-attempts-record.md) | A superseded attempt left a record of what it had read |
 | [k8-nans-after-upgrade](bugs/k8-nans-after-upgrade.md) | K8: after an upgrade of Wasmtime, a reused result's NaNs could differ from a new run's |
 | [k9-unversioned-frames](bugs/k9-unversioned-frames.md) | A change to openraft's types, or to a frame that is written by hand, needed no new version |
 | [key-finds-a-job-with-other-flags](bugs/key-finds-a-job-with-other-flags.md) | `--key K --no-cache` gave the result of a job that reused results, and an empty key was a key |
+| [key-runs-a-restored-job-again](bugs/key-runs-a-restored-job-again.md) | A key ran a restored job again in a cluster with more shards |
+| [key-that-a-git-filter-keeps-out-of-commits-is-uploaded](bugs/key-that-a-git-filter-keeps-out-of-commits-is-uploaded.md) | A key that a Git filter kept out of commits was uploaded |
 | [killed-build-vouches-for-a-stale-output](bugs/killed-build-vouches-for-a-stale-output.md) | A killed build told Ninja that a stale output was fresh |
 | [killed-node-leaves-its-cgroups](bugs/killed-node-leaves-its-cgroups.md) | A killed node could leave its commands' cgroups |
 | [killed-process-outlasts-a-paused-node](bugs/killed-process-outlasts-a-paused-node.md) | A killed process keeps its memory while its node is paused (*open*) |
+| [kilnignore-from-windows-uploads-a-listed-file](bugs/kilnignore-from-windows-uploads-a-listed-file.md) | A `.kilnignore` from Windows missed a file that it listed |
 | [large-task-over-a-minute-starves](bugs/large-task-over-a-minute-starves.md) | A large task that takes over a minute was evicted after a minute of every turn |
 | [late-append-after-sparing-loses-a-commit](bugs/late-append-after-sparing-loses-a-commit.md) | A crashed leader's late append, and one old disk, could lose a commit while a shard gave up its fourth replica |
+| [late-child-beats-its-timeout](bugs/late-child-beats-its-timeout.md) | A timer counted from its commit, so a late child beat it |
 | [late-child-fills-its-parents-memory](bugs/late-child-fills-its-parents-memory.md) | One late child made a parent that joins its children in order fail with `memory_limit` |
 | [late-drain-undoes-undrain](bugs/late-drain-undoes-undrain.md) | A late copy of a drain or an undrain could undo a later one |
 | [late-helper-ends-a-renewed-lease](bugs/late-helper-ends-a-renewed-lease.md) | A helper that was held up ended a lease that had been renewed |
 | [late-keyed-submit-starts-a-second-job](bugs/late-keyed-submit-starts-a-second-job.md) | A late copy of a submit with a key started a second job, once the first had been deleted |
 | [late-report-names-deleted-pack](bugs/late-report-names-deleted-pack.md) | A late report gave a name to a pack that had been deleted |
+| [late-shared-task-beats-its-timeout](bugs/late-shared-task-beats-its-timeout.md) | Races over clones of one task went to the later end |
 | [later-chmod-passes-for-an-edit](bugs/later-chmod-passes-for-an-edit.md) | A recheck took a later step's work for an edit *(partly)* |
 | [leader-that-loses-large-packets-stops-its-shard](bugs/leader-that-loses-large-packets-stops-its-shard.md) | A leader whose link loses only full-sized packets, as with a wrong MTU, is never replaced |
 | [leader-that-takes-no-new-connections-locks-users-out](bugs/leader-that-takes-no-new-connections-locks-users-out.md) | A leader whose port takes no new connections goes on leading, and users' commands fail |
@@ -556,6 +607,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ledger-woken-parents-deadlock](bugs/ledger-woken-parents-deadlock.md) | Two jobs deadlocked when each one's parent woke behind the other's children |
 | [lent-slot-never-comes-back](bugs/lent-slot-never-comes-back.md) | A parent that lent its slot to a sibling never got it back |
 | [limits-of-the-store](bugs/limits-of-the-store.md) | Limits of the store, the ledger and pools that have no fix yet (*open*) |
+| [list-files-omits-a-file-that-is-then-sent](bugs/list-files-omits-a-file-that-is-then-sent.md) | `--list-files` omitted a file that was then sent |
 | [list-of-text-and-number-becomes-a-blob](bugs/list-of-text-and-number-becomes-a-blob.md) | The list `["$kiln::blob", 0]` arrived as a blob |
 | [listing-misses-a-file-that-became-a-folder](bugs/listing-misses-a-file-that-became-a-folder.md) | A listing missed a file that became a folder |
 | [loan-outlives-its-job](bugs/loan-outlives-its-job.md) | A writer named a tree of a file that had been pruned |
@@ -582,25 +634,34 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [machine-error-reused](bugs/machine-error-reused.md) | A machine's error could become part of a reused result |
 | [machine-is-blamed-on-the-command](bugs/machine-is-blamed-on-the-command.md) | A command was blamed for its machine's shortage of memory or processes |
 | [macro-task-error-is-success](bugs/macro-task-error-is-success.md) | A task that `macro_rules!` declared succeeded when it returned an error |
+| [make-j2-is-ignored-where-ninja-113-obeys-it](bugs/make-j2-is-ignored-where-ninja-113-obeys-it.md) | Make's jobserver was ignored |
 | [many-timeouts-let-a-restart-undo-a-cancel](bugs/many-timeouts-let-a-restart-undo-a-cancel.md) | Many timeouts let a restart undo a cancel |
+| [many-timers-unseat-the-leader-for-ever](bugs/many-timers-unseat-the-leader-for-ever.md) | Parking a parent with many timers unseated its leader for ever |
 | [mapped-input-keeps-old-bytes](bugs/mapped-input-keeps-old-bytes.md) | A mapping of an input kept its old bytes |
 | [mapped-test-target-lacks-its-library](bugs/mapped-test-target-lacks-its-library.md) | Under `--map-path`, CMake's `test` could not load a shared library |
 | [memory-turns-keep-out-small-jobs](bugs/memory-turns-keep-out-small-jobs.md) | A greedy user's turns at memory kept out another user's small jobs (*partly*) |
 | [meson-with-sccache-fails-every-compile](bugs/meson-with-sccache-fails-every-compile.md) | Every compile failed if Meson had found sccache |
 | [missed-move-stops-a-shard-after-wait-says-ready](bugs/missed-move-stops-a-shard-after-wait-says-ready.md) | A replica that missed another's move keeps its old claim, and the shard can stop when its leader does |
 | [missing-blob-becomes-text](bugs/missing-blob-becomes-text.md) | A handle that the cluster lacked reached a task as text, and the job succeeded |
+| [misspelt-field-becomes-a-default](bugs/misspelt-field-becomes-a-default.md) | A misspelt field in an argument became a default |
 | [misspelt-pool-node-is-called-revoked](bugs/misspelt-pool-node-is-called-revoked.md) | A misspelt name of a pool's node was called revoked |
 | [module-cache-deletes-users-files](bugs/module-cache-deletes-users-files.md) | The cache of modules deleted a user's files |
 | [mount-at-refuses-empty-folder](bugs/mount-at-refuses-empty-folder.md) | `mount_at` refused an empty folder of a mounted tree |
 | [mount-behind-a-symlink-loses-its-times](bugs/mount-behind-a-symlink-loses-its-times.md) | A mount behind a symlink of the image lost its real times |
+| [name-means-an-older-job-after-an-outage](bugs/name-means-an-older-job-after-an-outage.md) | After an outage, a name meant an older job |
+| [named-build-records-no-job](bugs/named-build-records-no-job.md) | A named build made no job, and colleagues fetched the older one |
 | [nan-text-becomes-null](bugs/nan-text-becomes-null.md) | The text `"NaN"` in one argument became null, if another had `"inf"` in a tagged enum |
 | [native-commands-differ-from-local-runs](bugs/native-commands-differ-from-local-runs.md) | Native commands gave other answers than they do locally (*partly*) |
+| [native-mount-refuses-a-relative-path](bugs/native-mount-refuses-a-relative-path.md) | A task's native command refused a relative mount path |
 | [nested-mount-overwrites-ignored-file](bugs/nested-mount-overwrites-ignored-file.md) | With one mount inside another, `kiln exec -o .` overwrote a file that `.kilnignore` hid |
 | [nested-recomputations-stall-for-minutes](bugs/nested-recomputations-stall-for-minutes.md) | Nested recomputations that read each other's packs stood still for a minute at a time |
 | [nested-timeouts-hang-the-job](bugs/nested-timeouts-hang-the-job.md) | A parent that was evicted again and again never saw its timer fire |
 | [new-file-above-makes-git-patch-step-wipe-edits](bugs/new-file-above-makes-git-patch-step-wipe-edits.md) | A new file above a checkout had its patch step wipe edits |
+| [new-local-wheel-leaves-a-stale-image](bugs/new-local-wheel-leaves-a-stale-image.md) | A new local wheel left a stale image |
 | [new-replica-votes-with-the-old-twin](bugs/new-replica-votes-with-the-old-twin.md) | A new replica knew no claims, led with an old twin of a moved node, and joined jobs were lost |
 | [new-result-cannot-be-pinned-after-abandon](bugs/new-result-cannot-be-pinned-after-abandon.md) | After `--abandon-data`, a newly joined result cannot be read or pinned |
+| [ninja-111-step-that-touches-its-input-runs-for-ever](bugs/ninja-111-step-that-touches-its-input-runs-for-ever.md) | Beside Ninja 1.11, a step that touched its input ran for ever |
+| [ninja-and-page-count-reuse-differently](bugs/ninja-and-page-count-reuse-differently.md) | `kiln ninja` and the page gave different counts of what one job reused |
 | [ninja-backed-up-folder-loses-its-key](bugs/ninja-backed-up-folder-loses-its-key.md) | A step that moved a folder aside destroyed the key in it |
 | [ninja-computed-path-missed-silently](bugs/ninja-computed-path-missed-silently.md) | A step silently misses a file whose path its script puts together |
 | [ninja-deleted-file-comes-back](bugs/ninja-deleted-file-comes-back.md) | A file that was deleted during a build came back |
@@ -632,30 +693,37 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ninja-uploads-a-key-with-an-ordinary-name](bugs/ninja-uploads-a-key-with-an-ordinary-name.md) | `kiln ninja` uploaded a key with an ordinary name |
 | [ninja-uploads-what-was-made-from-a-secret](bugs/ninja-uploads-what-was-made-from-a-secret.md) | `kiln ninja` uploaded what had been made from a secret |
 | [ninja-wipes-translations](bugs/ninja-wipes-translations.md) | A hand-edited output was hidden from its step, and replaced |
+| [no-argument-picks-a-job-by-the-clock](bugs/no-argument-picks-a-job-by-the-clock.md) | With no argument, `kiln tasks` showed an older job |
 | [node-cut-from-a-leader-gets-no-work](bugs/node-cut-from-a-leader-gets-no-work.md) | A shard's jobs wait for a node that is cut from that shard's leader |
 | [node-folder-is-not-synced](bugs/node-folder-is-not-synced.md) | A new node's folder can vanish in a power cut, with copies that had counted |
 | [node-never-finds-farm-although-dns-contacts-moved](bugs/node-never-finds-farm-although-dns-contacts-moved.md) | A node that missed the replacement of the first machines never found the farm again |
 | [node-stores-private-files-readable-by-all](bugs/node-stores-private-files-readable-by-all.md) | Any account on a node's machine could read the files that it stored |
 | [node-that-loses-large-packets-keeps-its-task](bugs/node-that-loses-large-packets-keeps-its-task.md) | A node whose link to a leader lost only large packets kept its task for ever |
 | [node-waits-for-its-own-answer](bugs/node-waits-for-its-own-answer.md) | A node behind a forwarder waited two seconds for itself at each start |
-| [number-picks-another-variant-when-nested](bugs/number-picks-another-variant-when-nested.md) | A number given as the tag of a flattened or nested enum still picked another variant |
 | [number-picks-another-variant](bugs/number-picks-another-variant.md) | `kiln run . TASK 2` gave an enum the variant called `3` |
+| [number-picks-another-variant-when-nested](bugs/number-picks-another-variant-when-nested.md) | A number given as the tag of a flattened or nested enum still picked another variant |
 | [old-add-pool-replaces-a-good-token](bugs/old-add-pool-replaces-a-good-token.md) | The previous release's `add-pool` replaced a pool's token with one that is refused |
 | [old-disk-after-drain-loses-jobs](bugs/old-disk-after-drain-loses-jobs.md) | One old disk lost every job since a drain, if a shard of three had drained a replica while another was down |
 | [old-disk-after-split-growth-loses-jobs](bugs/old-disk-after-split-growth-loses-jobs.md) | One old disk and a pause lost joined jobs, if the farm was split while it added a fourth replica |
 | [old-disk-after-unjoint-change-loses-jobs](bugs/old-disk-after-unjoint-change-loses-jobs.md) | One old disk lost accepted jobs, after a shard of four had changed its voters with two of them away |
 | [old-disk-prunes-a-pinned-upload](bugs/old-disk-prunes-a-pinned-upload.md) | One node that came back on an old disk made every node delete most of a pinned upload |
 | [old-job-restored-for-ever](bugs/old-job-restored-for-ever.md) | In a job over five days old, a second loss of one result would restart its reader without end |
+| [old-leader-is-called-no-quorum](bugs/old-leader-is-called-no-quorum.md) | A new client said `no_quorum` of a leader that was only too old |
+| [old-module-lets-a-late-child-win](bugs/old-module-lets-a-late-child-win.md) | In a module of an older SDK, a late child beat its timeout |
 | [old-password-is-uploaded](bugs/old-password-is-uploaded.md) | A password that had been changed was uploaded |
 | [old-twin-stops-a-degraded-shard](bugs/old-twin-stops-a-degraded-shard.md) | An old machine that boots while another replica is away stops the shard |
 | [older-file-during-build-stays-stale](bugs/older-file-during-build-stays-stale.md) | If an older file replaced a source during a build, every later build gave the code that was gone |
 | [oldest-jobs-keep-scarce-slots](bugs/oldest-jobs-keep-scarce-slots.md) | The oldest jobs kept slots that were too few to share (*partly*) |
 | [one-failed-disk-stops-every-write](bugs/one-failed-disk-stops-every-write.md) | One failed disk stops every write, if its node is all of the second rack |
 | [one-file-is-charged-as-its-folder](bugs/one-file-is-charged-as-its-folder.md) | A job that returned one large file of a folder was charged for the whole folder |
+| [one-full-disk-fails-every-later-backup](bugs/one-full-disk-fails-every-later-backup.md) | One backup that filled its disk failed every later one |
 | [one-full-disk-stops-expiry](bugs/one-full-disk-stops-expiry.md) | On three machines, one full disk kept every finished job in the ledger |
+| [one-full-node-stops-a-restore](bugs/one-full-node-stops-a-restore.md) | One full node stopped a restore, which blamed the quorum |
 | [one-machine-confirms-alone](bugs/one-machine-confirms-alone.md) | A farm that was down to one machine confirmed new data on that machine alone (*partly*) |
 | [one-shared-name-makes-a-set-depend-on-all-its-trees](bugs/one-shared-name-makes-a-set-depend-on-all-its-trees.md) | If two keys of a set differ only in their trees, a cached task that passes it on depends on every key's tree |
+| [one-unopenable-file-stops-a-restore](bugs/one-unopenable-file-stops-a-restore.md) | One file that could not be opened stopped a whole restore |
 | [one-unwritable-ledger-stops-a-restarted-shard](bugs/one-unwritable-ledger-stops-a-restarted-shard.md) | One read-only log stops a shard of three that restarts |
+| [one-users-pinned-job-stops-every-restore](bugs/one-users-pinned-job-stops-every-restore.md) | One user's pinned job stopped every restore |
 | [only-job-waits-for-other-jobs-for-ever](bugs/only-job-waits-for-other-jobs-for-ever.md) | A farm's only job waited for ever for the ledger's room, once its own results had filled the disks |
 | [operator-deleting-reuse-does-not-forget](bugs/operator-deleting-reuse-does-not-forget.md) | Deleting `reuse` on every stopped node did not forget the latest results |
 | [operator-invited-node-forgets-history](bugs/operator-invited-node-forgets-history.md) | An invited node did not inherit `history`, and expired jobs by its own when it led |
@@ -684,37 +752,24 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [others-jobs-fail-a-small-build](bugs/others-jobs-fail-a-small-build.md) | Two users' sleeping jobs made a third's small build fail |
 | [others-work-fails-a-large-job](bugs/others-work-fails-a-large-job.md) | An accepted job failed when other users filled the ledger's room, and that room was a sixteenth of the free space (*partly*) |
 | [output-with-mark-is-fetched-once](bugs/output-with-mark-is-fetched-once.md) | An output that held a file called `.kiln-outputs` could be written only once |
+| [outputs-handle-cannot-be-used](bugs/outputs-handle-cannot-be-used.md) | An output's handle could not be fetched, pinned or mounted |
 | [overdue-task-returns-to-refusing-node](bugs/overdue-task-returns-to-refusing-node.md) | An overdue task could be sent again and again to a node that kept handing it back |
 | [overpruned-copy-counts-for-a-result](bugs/overpruned-copy-counts-for-a-result.md) | A result was accepted with one whole copy, and one that lacked its records |
+| [owner-is-told-her-job-is-not-hers](bugs/owner-is-told-her-job-is-not-hers.md) | A job's owner was told that it was not hers |
 | [page-misleads](bugs/page-misleads.md) | The web page left things out in silence, and blamed the wrong jobs |
-| [job-list-click-opens-another-job](bugs/job-list-click-opens-another-job.md) | A click in the list of jobs opened another job if one arrived meanwhile |
-| [failed-command-is-shown-as-succeeded](bugs/failed-command-is-shown-as-succeeded.md) | A command that exited with an error was shown as succeeded |
-| [ninja-and-page-count-reuse-differently](bugs/ninja-and-page-count-reuse-differently.md) | `kiln ninja` and the page gave different counts of what one job reused |
-| [old-leader-is-called-no-quorum](bugs/old-leader-is-called-no-quorum.md) | A new client said `no_quorum` of a leader that was only too old |
-| [any-node-may-be-called-alone](bugs/any-node-may-be-called-alone.md) | Any node could be told that it was alone |
-| [parent-with-a-given-task-is-failed-as-stuck](bugs/parent-with-a-given-task-is-failed-as-stuck.md) | A retry that waited for a task from its arguments had its job failed as stuck |
-| [restart-times-out-a-given-task](bugs/restart-times-out-a-given-task.md) | A restart timed out a task from the arguments that had ended in time |
-| [restarted-retry-fires-its-timeout-early](bugs/restarted-retry-fires-its-timeout-early.md) | A retry that restarted fired its timeout early |
-| [slow-handover-shortens-a-parents-clock](bugs/slow-handover-shortens-a-parents-clock.md) | A restarted parent's clock loses the time that its attempt takes to reach a node |
-| [recheck-loses-an-edit-made-during-a-step](bugs/recheck-loses-an-edit-made-during-a-step.md) | A recheck lost an edit that was made while a step ran, with no copy *(partly)* |
-| [recheck-misses-a-folder-that-was-moved-in](bugs/recheck-misses-a-folder-that-was-moved-in.md) | A recheck removed or overwrote a folder that was moved into unpacked sources *(partly)* |
-| [recheck-takes-its-own-file-for-an-edit](bugs/recheck-takes-its-own-file-for-an-edit.md) | A recheck on this machine took its own earlier file for an edit, and failed |
-| [recheck-undoes-a-git-stash-pop](bugs/recheck-undoes-a-git-stash-pop.md) | A recheck on this machine undid the user's `git stash pop` *(partly)* |
-| [script-spells-out-a-variable-and-lacks-it](bugs/script-spells-out-a-variable-and-lacks-it.md) | A script that spelled out a variable ran without it |
-| [stalled-upload-fails-the-build](bugs/stalled-upload-fails-the-build.md) | A stalled upload failed the build (*partly*) |
-| [timer-beats-children-that-were-in-time](bugs/timer-beats-children-that-were-in-time.md) | A timer beat children that had ended in time, if their parent was away at the deadline |
-| [why-names-a-revoked-pool-node](bugs/why-names-a-revoked-pool-node.md) | `kiln why` said to bring back a node that was revoked |
-| [why-overstates-what-it-knows-of-queues](bugs/why-overstates-what-it-knows-of-queues.md) | `kiln why` gave one shard's queue as the cluster's, and blamed other jobs for short tasks |
 | [panic-in-debug-information-refuses-a-module](bugs/panic-in-debug-information-refuses-a-module.md) | A panic while reading debug information would have refused a sound module |
+| [parent-with-a-given-task-is-failed-as-stuck](bugs/parent-with-a-given-task-is-failed-as-stuck.md) | A retry that waited for a task from its arguments had its job failed as stuck |
 | [parents-calls-not-forwarded](bugs/parents-calls-not-forwarded.md) | A parent behind a cut link never ended, since some of its calls were not forwarded |
 | [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |
 | [parked-parent-that-cancels-blamed](bugs/parked-parent-that-cancels-blamed.md) | A parent that cancelled one child in each attempt failed after ten parkings, although its other children were ending |
 | [password-copied-from-env-is-uploaded](bugs/password-copied-from-env-is-uploaded.md) | A password that the generator copied from `.env` was uploaded (*partly*) |
 | [paused-machine-leaves-a-result-on-one-machine](bugs/paused-machine-leaves-a-result-on-one-machine.md) | While one machine is paused, a result is joined with every copy on the other |
 | [pin-counts-a-wiped-holder](bugs/pin-counts-a-wiped-holder.md) | A pin is confirmed with one copy, if the other holder has just been wiped |
+| [pin-for-6m-is-six-minutes](bugs/pin-for-6m-is-six-minutes.md) | `kiln pin --for 6M` pinned for six minutes |
 | [pin-is-lost-with-the-larger-of-two-racks](bugs/pin-is-lost-with-the-larger-of-two-racks.md) | A pin is lost with the larger of two racks |
 | [pin-of-a-partly-lost-object-waits](bugs/pin-of-a-partly-lost-object-waits.md) | A pin of a partly lost object waited out its timeout |
 | [pin-of-an-object-without-a-name](bugs/pin-of-an-object-without-a-name.md) | A pin was confirmed on an object that could not be fetched |
+| [pinned-job-loses-a-commands-log-after-a-day](bugs/pinned-job-loses-a-commands-log-after-a-day.md) | A pinned job lost a command's long output after a day |
 | [plain-struct-arrives-changed](bugs/plain-struct-arrives-changed.md) | A plain struct arrived changed |
 | [plan-overwrites-the-authority](bugs/plan-overwrites-the-authority.md) | `cluster plan` replaced the authority's key in a folder that lacked only `cluster.json` |
 | [planned-farm-with-a-transient-node-never-starts](bugs/planned-farm-with-a-transient-node-never-starts.md) | A farm whose plan named a transient node first never started |
@@ -728,16 +783,32 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [private-files-come-back-public](bugs/private-files-come-back-public.md) | Private files came back readable by all |
 | [proc-is-not-procfs](bugs/proc-is-not-procfs.md) | A program that checks the type of `/proc` took it for unmounted |
 | [processor-time-lets-a-restart-undo-a-cancel](bugs/processor-time-lets-a-restart-undo-a-cancel.md) | A restart undid the cancel of a parent that had read its processor time (*partly*) |
+| [program-runs-with-another-programs-library](bugs/program-runs-with-another-programs-library.md) | A program ran with another program's library |
 | [project-in-tmp-reruns-reusable-steps](bugs/project-in-tmp-reruns-reusable-steps.md) | Steps of a project under `/tmp` were not reused |
 | [protected-folder-comes-back-writable](bugs/protected-folder-comes-back-writable.md) | A write-protected folder came back writable |
 | [puts-fill-the-disk-and-stop-the-ledger](bugs/puts-fill-the-disk-and-stop-the-ledger.md) | Uploads fill the disk and stop the ledger |
+| [python-arguments-arrived-changed](bugs/python-arguments-arrived-changed.md) | Python's arguments arrived changed, and `glob` left out links |
+| [python-async-task-was-not-linux](bugs/python-async-task-was-not-linux.md) | An async Python task lost file modes, 64-bit sizes and a skipped import's settings |
+| [python-imports-ignored-sys-path](bugs/python-imports-ignored-sys-path.md) | Python tasks imported the wrong module, and could not start another Python |
+| [python-items-saw-each-other](bugs/python-items-saw-each-other.md) | The items of a Python batch saw each other |
+| [python-job-found-by-name-becomes-the-next-job](bugs/python-job-found-by-name-becomes-the-next-job.md) | A Python job found by name became the next job |
+| [python-job-with-public-false-is-public](bugs/python-job-with-public-false-is-public.md) | A Python job with `public=False` was public |
+| [python-objects-outside-a-task](bugs/python-objects-outside-a-task.md) | Python's blobs and trees emptied, overwrote, dropped and leaked files |
+| [python-outputs-were-dropped](bugs/python-outputs-were-dropped.md) | A native Python task succeeded without its outputs |
+| [python-retries-did-nothing](bugs/python-retries-did-nothing.md) | `retries` never retried a native Python task's exception |
+| [python-took-unsent-for-absent](bugs/python-took-unsent-for-absent.md) | A Python task took what was not sent for absent |
 | [read-only-disk-hides-its-copies](bugs/read-only-disk-hides-its-copies.md) | A node that starts on a read-only disk serves none of its copies |
 | [real-times-leave-out-symlinks-and-the-image](bugs/real-times-leave-out-symlinks-and-the-image.md) | `--times real` left out symlinks, folders and the image |
 | [rebooting-machine-fails-task](bugs/rebooting-machine-fails-task.md) | A machine that kept rebooting could fail a task on each of its nodes in turn |
+| [rebuilt-library-leaves-a-stale-image](bugs/rebuilt-library-leaves-a-stale-image.md) | A rebuilt library left a stale image |
 | [recalls-wait-behind-siblings](bugs/recalls-wait-behind-siblings.md) | A parent took half a minute to join children that had all ended |
 | [recheck-destroys-what-another-target-wrote](bugs/recheck-destroys-what-another-target-wrote.md) | A recheck destroyed what another target had written |
+| [recheck-loses-an-edit-made-during-a-step](bugs/recheck-loses-an-edit-made-during-a-step.md) | A recheck lost an edit that was made while a step ran, with no copy *(partly)* |
 | [recheck-makes-edits-look-old](bugs/recheck-makes-edits-look-old.md) | An empty cache and then another variable wiped edits |
 | [recheck-makes-the-next-build-wipe-edits](bugs/recheck-makes-the-next-build-wipe-edits.md) | A recheck of one target made the next build wipe edits |
+| [recheck-misses-a-folder-that-was-moved-in](bugs/recheck-misses-a-folder-that-was-moved-in.md) | A recheck removed or overwrote a folder that was moved into unpacked sources *(partly)* |
+| [recheck-takes-its-own-file-for-an-edit](bugs/recheck-takes-its-own-file-for-an-edit.md) | A recheck on this machine took its own earlier file for an edit, and failed |
+| [recheck-undoes-a-git-stash-pop](bugs/recheck-undoes-a-git-stash-pop.md) | A recheck on this machine undid the user's `git stash pop` *(partly)* |
 | [recheck-undoes-deleted-last-lines](bugs/recheck-undoes-deleted-last-lines.md) | A recheck put back lines that the user had deleted |
 | [recomputation-cuts-where-the-original-did-not](bugs/recomputation-cuts-where-the-original-did-not.md) | A parent still could not be computed again if its last spawns had been sent after their pack filled |
 | [recomputation-fails-a-job-at-its-limit](bugs/recomputation-fails-a-job-at-its-limit.md) | A recomputation fails a job that is at its limit |
@@ -746,7 +817,9 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [recomputation-sees-own-cancel](bugs/recomputation-sees-own-cancel.md) | A lost result could not be computed again if its task had cancelled or dropped a child |
 | [recomputation-undoes-a-clients-cancel](bugs/recomputation-undoes-a-clients-cancel.md) | A recomputation runs a task that a client has cancelled |
 | [recomputation-waits-at-every-spawn](bugs/recomputation-waits-at-every-spawn.md) | A recomputation waited 2 s at every spawn while the lost result's holders were silent |
+| [recomputation-waits-for-its-readers-seat](bugs/recomputation-waits-for-its-readers-seat.md) | A recomputation waited for ever for its own reader's seat |
 | [recomputations-wait-for-each-other](bugs/recomputations-wait-for-each-other.md) | A job never ended if a lost result linked to a blob that its task's parent had written |
+| [recomputed-task-gives-its-key-to-another-user](bugs/recomputed-task-gives-its-key-to-another-user.md) | A recomputed parent gave its random key to another user |
 | [reconfiguring-wipes-fetched-sources](bugs/reconfiguring-wipes-fetched-sources.md) | Configuring again wiped edits in fetched sources |
 | [record-late-unpin-removes-new-pin](bugs/record-late-unpin-removes-new-pin.md) | A finished `kiln unpin` struck again, and removed the pin of a later put |
 | [record-link-between-leaders](bugs/record-link-between-leaders.md) | One cut link between two leaders failed jobs with `no_quorum` |
@@ -755,6 +828,8 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [reinstated-task-evicts-the-one-its-job-needs](bugs/reinstated-task-evicts-the-one-its-job-needs.md) | An endless task that had lost its node evicted the sibling that its job waited for, for good |
 | [rejected-packets-count-as-crashes](bugs/rejected-packets-count-as-crashes.md) | A firewall that rejected a leader's packets ten times failed a task with `kills_nodes` |
 | [release-target-runs-twice](bugs/release-target-runs-twice.md) | A target that released and then raised the version ran twice |
+| [remote-step-lacks-a-computed-variable](bugs/remote-step-lacks-a-computed-variable.md) | A `--remote` step missed a variable whose name it computed |
+| [remote-step-silently-misses-files-in-etc-ssl-and-sys](bugs/remote-step-silently-misses-files-in-etc-ssl-and-sys.md) | A step silently missed files in `/etc/ssl` and `/sys` |
 | [remove-cannot-keep-out-a-forgotten-desktop](bugs/remove-cannot-keep-out-a-forgotten-desktop.md) | `remove` could not keep out a transient node that had been down for 15 s |
 | [removed-node-vouches-for-a-stale-list](bugs/removed-node-vouches-for-a-stale-list.md) | A removed node let a revoked operator back in |
 | [removing-a-linked-file-is-taken-for-a-move](bugs/removing-a-linked-file-is-taken-for-a-move.md) | The removal of a linked file was refused as a move |
@@ -784,13 +859,22 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [restart-fires-a-new-timeout-at-once](bugs/restart-fires-a-new-timeout-at-once.md) | A restart fired a timer that was set after it |
 | [restart-of-a-replica-fails-a-job](bugs/restart-of-a-replica-fails-a-job.md) | A clean restart of one replica failed a running job, if another replica's disk was small |
 | [restart-reseeds-a-task-and-undoes-a-cancel](bugs/restart-reseeds-a-task-and-undoes-a-cancel.md) | A renewed task drew other random bytes, and so undid a client's cancel |
+| [restart-resets-a-joiners-clock](bugs/restart-resets-a-joiners-clock.md) | A restart reset the clock of a task that only joined |
 | [restart-shortens-a-measured-time](bugs/restart-shortens-a-measured-time.md) | A restarted parent measured too short a time around its child |
 | [restart-swaps-two-branches-results](bugs/restart-swaps-two-branches-results.md) | After a restart, two branches of a parent got each other's children |
+| [restart-times-out-a-given-task](bugs/restart-times-out-a-given-task.md) | A restart timed out a task from the arguments that had ended in time |
 | [restart-times-out-a-step-that-was-in-time](bugs/restart-times-out-a-step-that-was-in-time.md) | A restart timed out a step that had ended in time |
 | [restart-with-a-cut-link-locks-users-out](bugs/restart-with-a-cut-link-locks-users-out.md) | After a restart, one cut link between two leaders locked every user out |
 | [restarted-parent-pays-twice](bugs/restarted-parent-pays-twice.md) | A parent that was restarted between two children paid twice for what it gave them |
+| [restarted-retry-fires-its-timeout-early](bugs/restarted-retry-fires-its-timeout-early.md) | A retry that restarted fired its timeout early |
+| [restore-fails-with-another-credential](bugs/restore-fails-with-another-credential.md) | `restore --credential` could not fill an emptied cluster |
+| [restore-puts-back-a-lifted-quota](bugs/restore-puts-back-a-lifted-quota.md) | A restore put back a quota that had been lifted |
+| [restore-refuses-a-node-with-a-new-credential](bugs/restore-refuses-a-node-with-a-new-credential.md) | A restore refused a farm whose node had been invited again |
+| [restore-revives-a-credential-revoked-elsewhere](bugs/restore-revives-a-credential-revoked-elsewhere.md) | A restore brought back a credential that was revoked from another folder |
+| [restore-says-restored-but-output-stays-lost](bugs/restore-says-restored-but-output-stays-lost.md) | A restore counted a job as restored whose output stayed lost, or was collected again |
 | [restored-folder-waits-for-a-removed-node](bugs/restored-folder-waits-for-a-removed-node.md) | `bootstrap` failed in a restored folder that listed a removed node |
 | [result-reused-under-another-memory-limit](bugs/result-reused-under-another-memory-limit.md) | A result was reused under another limit on memory |
+| [retries-draw-the-same-numbers](bugs/retries-draw-the-same-numbers.md) | Every retry drew the same random numbers |
 | [retry-cancels-a-child-that-it-wants](bugs/retry-cancels-a-child-that-it-wants.md) | A retry cancelled a child that it wanted |
 | [retry-cancels-another-call-of-the-entrypoint](bugs/retry-cancels-another-call-of-the-entrypoint.md) | A retry that left out a cancelled step had another step cancelled (*partly*) |
 | [reuse-another-user-stalls-a-chain](bugs/reuse-another-user-stalls-a-chain.md) | One user's queued tasks held another's job up for 2 s a step |
@@ -815,6 +899,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [revoke-trusts-a-refused-connection](bugs/revoke-trusts-a-refused-connection.md) | `revoke` took a firewall that rejects connections for a dead node, and succeeded too soon |
 | [revoked-node-vouches-for-itself](bugs/revoked-node-vouches-for-itself.md) | A shard that was paused took a revoked node back, on that node's own word |
 | [revoked-node-writes-the-catalog-by-forwarding](bugs/revoked-node-writes-the-catalog-by-forwarding.md) | A revoked node changed the catalog by way of a node that had no session |
+| [revoked-user-stays-in-after-a-forced-recovery](bugs/revoked-user-stays-in-after-a-forced-recovery.md) | `revoke` did nothing after a forced recovery |
 | [revops-leader-cannot-dial-puts-on-one-machine](bugs/revops-leader-cannot-dial-puts-on-one-machine.md) | A leader that could make no new connections wrote off every other machine, and uploads got all their copies on its own |
 | [revops-local-cluster-plus-node-never-ready](bugs/revops-local-cluster-plus-node-never-ready.md) | A local cluster that gained a node at 127.0.0.1 was degraded for good, and `wait` never returned |
 | [revops-spread-makes-new-machine-fatal](bugs/revops-spread-makes-new-machine-fatal.md) | Spreading replicas gave an added machine half of each shard, so that losing it stopped the farm |
@@ -822,12 +907,14 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [root-cannot-end-while-children-publish](bugs/root-cannot-end-while-children-publish.md) | A root could not end while children that it had not waited for kept publishing |
 | [root-mounts-tmp-is-dropped](bugs/root-mounts-tmp-is-dropped.md) | Writes to `tmp/` of a folder that was mounted at `/` were dropped |
 | [rotten-snapshot-stops-shard](bugs/rotten-snapshot-stops-shard.md) | Rot in a leader's snapshot stopped its shard when it began to replace a dead replica |
+| [run-deletes-a-users-symlink](bugs/run-deletes-a-users-symlink.md) | `kiln run` deleted a symlink that the user had added to an output |
 | [run-empties-a-mount-again-and-again](bugs/run-empties-a-mount-again-and-again.md) | `kiln run` moved a mount into its staging folder, and every later run emptied it |
 | [run-removes-a-users-file-in-an-output](bugs/run-removes-a-users-file-in-an-output.md) | `kiln run` removed a user's file that was inside an output |
 | [same-bytes-made-older-stay-stale](bugs/same-bytes-made-older-stay-stale.md) | A build gave stale code if an edit got an older time after a build with other flags had seen it |
 | [save-during-deploy-deploys-again](bugs/save-during-deploy-deploys-again.md) | A save during `kiln ninja deploy` deployed again, with the edit |
 | [scatter-parent-cannot-be-recomputed](bugs/scatter-parent-cannot-be-recomputed.md) | A parent that wrote its children's arguments as it spawned them could not be computed again |
 | [script-named-like-a-compiler-shares-its-key](bugs/script-named-like-a-compiler-shares-its-key.md) | A script that was named like a compiler, or a symlink to `/dev/urandom`, gave an earlier run's key |
+| [script-spells-out-a-variable-and-lacks-it](bugs/script-spells-out-a-variable-and-lacks-it.md) | A script that spelled out a variable ran without it |
 | [scripts-see-made-up-times](bugs/scripts-see-made-up-times.md) | Scripts went by made-up times |
 | [scrub-takes-no-descriptors-for-damage](bugs/scrub-takes-no-descriptors-for-damage.md) | A node that had run out of file descriptors called its sound copies damaged |
 | [seal-leaks-into-a-value](bugs/seal-leaks-into-a-value.md) | A task was given the SDK's private bytes in place of a handle's text |
@@ -836,25 +923,30 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [seconds-between-a-steps-files-are-lost](bugs/seconds-between-a-steps-files-are-lost.md) | Files that a step wrote seconds apart got one time |
 | [set-keyed-by-name-depends-on-whole-trees](bugs/set-keyed-by-name-depends-on-whole-trees.md) | A cached task that passed on a set of named trees ran again after every edit |
 | [set-of-blobs-defeats-reuse](bugs/set-of-blobs-defeats-reuse.md) | Equal `HashSet<Blob>`s were not reused if the parent had got the blobs in another order |
+| [share-silently-misses-a-header-beside-the-project](bugs/share-silently-misses-a-header-beside-the-project.md) | `--share` silently missed a header beside the project |
 | [shared-memory-is-another-mount](bugs/shared-memory-is-another-mount.md) | Renames failed in and out of `/dev/shm` |
+| [short-build-path-uploads-generated-keys](bugs/short-build-path-uploads-generated-keys.md) | A short build path uploaded generated keys |
 | [signal-fails-a-rename](bugs/signal-fails-a-rename.md) | A signal failed a native program's `rename` (*partly*) |
 | [signal-fails-the-start-of-a-sandbox](bugs/signal-fails-the-start-of-a-sandbox.md) | A signal could fail the start of a sandbox |
 | [simulation-misjudges-a-shard-forced-to-one](bugs/simulation-misjudges-a-shard-forced-to-one.md) | Six simulated seeds failed after a shard was forced down to one replica |
+| [slow-handover-shortens-a-parents-clock](bugs/slow-handover-shortens-a-parents-clock.md) | A restarted parent's clock loses the time that its attempt takes to reach a node |
 | [slow-newcomer-keeps-a-dead-replica-from-being-replaced](bugs/slow-newcomer-keeps-a-dead-replica-from-being-replaced.md) | A replica on a link of under 3 Mbit/s never catches up, and while it is a newcomer no dead replica is replaced |
 | [slow-reader-of-logs-loses-lines](bugs/slow-reader-of-logs-loses-lines.md) | `kiln logs / less` on a running job lost lines, and exited 0 |
 | [slow-sync-taken-for-a-hang](bugs/slow-sync-taken-for-a-hang.md) | With little patience, one slow sync failed a sound disk |
 | [small-results-fill-the-ledgers-disk](bugs/small-results-fill-the-ledgers-disk.md) | A job with many small results filled the replicas' disks, and stopped its shard |
 | [source-away-for-a-build-stays-stale](bugs/source-away-for-a-build-stays-stale.md) | A build gave stale code if a source was away during another build, and an older folder then took its place |
+| [source-edited-through-a-mapping-is-built-with-old-bytes](bugs/source-edited-through-a-mapping-is-built-with-old-bytes.md) | A source that was edited through a mapping was built with its old bytes |
 | [spare-is-never-given-a-replica](bugs/spare-is-never-given-a-replica.md) | Commits stay in one rack beside a sound spare |
-| [staged-install-overwrites-the-live-folder](bugs/staged-install-overwrites-the-live-folder.md) | A step lacked `DESTDIR` and other variables, in silence |
 | [speculative-attempt-uses-up-a-retry](bugs/speculative-attempt-uses-up-a-retry.md) | A speculative attempt used up a task's retry |
-| [stalled-commit-shortens-a-parents-clock](bugs/stalled-commit-shortens-a-parents-clock.md) | A restarted parent's clock loses the time for which its shard could not commit |
+| [staged-install-overwrites-the-live-folder](bugs/staged-install-overwrites-the-live-folder.md) | A step lacked `DESTDIR` and other variables, in silence |
 | [stale-claim-keeps-a-restarted-replica-out](bugs/stale-claim-keeps-a-restarted-replica-out.md) | A restarted replica of three never voted again, if its peers differed about where a former member was |
 | [stale-claim-stops-a-shard](bugs/stale-claim-stops-a-shard.md) | A spare node remembered a leader's old address, and the shard stopped when it went to replace a dead replica |
 | [stale-recheck-exits-0](bugs/stale-recheck-exits-0.md) | A step that could not be rechecked stayed stale, with exit code 0 |
 | [stale-replica-makes-advice-call-a-shard-lost](bugs/stale-replica-makes-advice-call-a-shard-lost.md) | A replica that was replaced long ago made the advice in an outage say that a lost disk must return |
 | [stall-makes-a-leader-skip-its-witnesses](bugs/stall-makes-a-leader-skip-its-witnesses.md) | A short stall made a leader finish a drain with no witness, and one old disk then lost jobs |
+| [stalled-commit-shortens-a-parents-clock](bugs/stalled-commit-shortens-a-parents-clock.md) | A restarted parent's clock loses the time for which its shard could not commit |
 | [stalled-put-waits-out-its-timeout](bugs/stalled-put-waits-out-its-timeout.md) | A put whose packs were collected while it was paused waited for its whole timeout before it said so |
+| [stalled-upload-fails-the-build](bugs/stalled-upload-fails-the-build.md) | A stalled upload failed the build (*partly*) |
 | [stamp-hides-a-change-from-local-steps](bugs/stamp-hides-a-change-from-local-steps.md) | A stamp hid a change from local steps |
 | [standard-input-has-a-made-up-time-and-mode](bugs/standard-input-has-a-made-up-time-and-mode.md) | A file that was standard input had a made-up time and mode |
 | [starved-shard-serves-the-revoked](bugs/starved-shard-serves-the-revoked.md) | `revoke` took starved nodes for paused ones, and their shard then served the revoked user |
@@ -877,6 +969,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [store-torn-pack-stays-for-ever](bugs/store-torn-pack-stays-for-ever.md) | A torn pack that nothing needed kept the cluster degraded for good |
 | [store-unreadable-disk-never-replaced](bugs/store-unreadable-disk-never-replaced.md) | A disk that could not read was healed without end, and its copies were never replaced |
 | [strangers-kilnignore-drops-files](bugs/strangers-kilnignore-drops-files.md) | Any local user could drop files from others' uploads, with a `.kilnignore` in `/tmp` |
+| [successful-builds-job-fails](bugs/successful-builds-job-fails.md) | The job of a build that succeeded failed with `time_limit` |
 | [suspect-cancels-count-twice](bugs/suspect-cancels-count-twice.md) | One restart failed a job that cancelled 130,000 children, of the 250,000 that it may |
 | [suspect-dead-copy-hides-pinned-one](bugs/suspect-dead-copy-hides-pinned-one.md) | A job failed with "every copy is lost" while its argument was pinned and whole |
 | [suspect-drain-misses-unreported-pack](bugs/suspect-drain-misses-unreported-pack.md) | `drain` and `remove` gave up a pack whose two holders had stopped just after writing it |
@@ -894,8 +987,14 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [symlink-with-two-names-becomes-two](bugs/symlink-with-two-names-becomes-two.md) | A symlink with two names became two symlinks |
 | [symlinked-cargo-home-changes-module](bugs/symlinked-cargo-home-changes-module.md) | A module had other bytes if `CARGO_HOME` was reached through a symlink |
 | [tagged-hashmap-defeats-reuse](bugs/tagged-hashmap-defeats-reuse.md) | A cached task runs again if its argument has a `HashMap` directly inside a tagged enum |
+| [tasks-command-repeats-its-date-and-ids](bugs/tasks-command-repeats-its-date-and-ids.md) | A task's command repeats its date and its random ids |
+| [test-host-misses-a-sidecar](bugs/test-host-misses-a-sidecar.md) | Python's test host took a file beside an input for absent |
+| [test-host-passes-what-a-cluster-fails](bugs/test-host-passes-what-a-cluster-fails.md) | Python's test host passed what a cluster fails |
 | [test-host-publishes-other-names](bugs/test-host-publishes-other-names.md) | `cargo test` gave a job other outputs than a cluster does |
 | [timed-parents-of-two-users-evict-each-other](bugs/timed-parents-of-two-users-evict-each-other.md) | Two users' parents that waited with timers evicted each other for ever |
+| [timeout-on-a-shared-task-spins-for-ever](bugs/timeout-on-a-shared-task-spins-for-ever.md) | A timeout on clones of one task spun for ever |
+| [timer-beats-children-that-were-in-time](bugs/timer-beats-children-that-were-in-time.md) | A timer beat children that had ended in time, if their parent was away at the deadline |
+| [timer-starts-late-and-a-late-child-wins](bugs/timer-starts-late-and-a-late-child-wins.md) | A timer, a cancel and a wait all queued behind an earlier spawn's arguments |
 | [times-before-1970-compare-equal](bugs/times-before-1970-compare-equal.md) | Times before 1970 compared equal |
 | [timestamp-macro-gives-a-made-up-date](bugs/timestamp-macro-gives-a-made-up-date.md) | `__TIMESTAMP__` gave a made-up date |
 | [touched-stamp-still-writes](bugs/touched-stamp-still-writes.md) | A step whose stamp had been touched still wrote its files |
@@ -917,8 +1016,11 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [unarchived-jobs-fill-the-ledgers-disk](bugs/unarchived-jobs-fill-the-ledgers-disk.md) | While finished jobs could not be archived, ten users' jobs filled the ledger's disks, and the shard stopped for good |
 | [undeclared-inputs-mode-or-time-is-missed](bugs/undeclared-inputs-mode-or-time-is-missed.md) | A change to only the mode or the time of an undeclared input was missed (*partly*) |
 | [undone-change-and-old-disk-lose-jobs](bugs/undone-change-and-old-disk-lose-jobs.md) | After a new leader had undone a drain's change of voters, one old disk lost accepted jobs |
+| [unfinished-exec-is-a-succeeded-nightly](bugs/unfinished-exec-is-a-succeeded-nightly.md) | A trial run was a succeeded nightly build with no files |
 | [unjoined-original-shuts-out-a-moved-node](bugs/unjoined-original-shuts-out-a-moved-node.md) | A node that is moved before it has joined every shard is shut out if its original runs again |
+| [unknown-python-task-exits-as-a-failed-job](bugs/unknown-python-task-exits-as-a-failed-job.md) | An unknown Python task exited as a failed job |
 | [unmounted-disk-is-called-healthy](bugs/unmounted-disk-is-called-healthy.md) | A node whose failed disk was unmounted left quarantine, and wrote copies below the mount point |
+| [unpin-of-a-name-leaves-the-pin](bugs/unpin-of-a-name-leaves-the-pin.md) | `kiln unpin nightly` said "unpinned", and the pin stayed |
 | [untagged-value-that-arrived-whole-is-refused](bugs/untagged-value-that-arrived-whole-is-refused.md) | A value that decodes rightly is refused, if an earlier untagged variant has a list where a later one has a handle |
 | [untagged-variant-arrives-as-another](bugs/untagged-variant-arrives-as-another.md) | A variant of an untagged enum arrived as an earlier one that is written alike |
 | [upgrade-makes-exec-refuse-its-own-key](bugs/upgrade-makes-exec-refuse-its-own-key.md) | `kiln exec --key` refuses an earlier release's job (*open*) |
@@ -932,6 +1034,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [upgrade-user-named-operator](bugs/upgrade-user-named-operator.md) | `add-user operator` made an ordinary user who owned the first operator's jobs |
 | [upgrade-waiting-client-says-no-quorum](bugs/upgrade-waiting-client-says-no-quorum.md) | A command that waited through an upgrade failed with `no_quorum` |
 | [upgrade-wipes-edits-in-unpacked-sources](bugs/upgrade-wipes-edits-in-unpacked-sources.md) | An upgrade, or a touched stamp, had sources unpacked over edits |
+| [upload-glob-also-sends-subfolders](bugs/upload-glob-also-sends-subfolders.md) | `--upload 'gen/*.h'` also sent subfolders |
 | [used-step-misses-a-changed-input](bugs/used-step-misses-a-changed-input.md) | A step missed an input that a local step had changed |
 | [user-gets-node-on-slow-link-quarantined](bugs/user-gets-node-on-slow-link-quarantined.md) | One user's large arguments can get a node on a very slow link quarantined, and others' tasks moved |
 | [users-abandoned-submits-fill-leader](bugs/users-abandoned-submits-fill-leader.md) | Abandoned submits left lookups behind without bound |
@@ -946,9 +1049,19 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [users-two-packs-one-id-hide-object](bugs/users-two-packs-one-id-hide-object.md) | A user hid another's pinned object, by storing two packs under one id |
 | [users-uploads-starve-repair](bugs/users-uploads-starve-repair.md) | One user's uploads kept another's object from being repaired |
 | [utf-16-ignore-file-excludes-nothing](bugs/utf-16-ignore-file-excludes-nothing.md) | A `.kilnignore` that was saved as UTF-16 excluded nothing |
+| [uv-lock-installs-a-namesake](bugs/uv-lock-installs-a-namesake.md) | A `uv.lock` installed a namesake from the default index |
 | [valid-arguments-refused](bugs/valid-arguments-refused.md) | `kiln run` refused four kinds of argument that the documents allow (*partly*) |
+| [venv-image-fails-a-retry-on-another-runner](bugs/venv-image-fails-a-retry-on-another-runner.md) | A virtual environment's image failed a retry on another runner |
+| [venv-image-uploads-private-files](bugs/venv-image-uploads-private-files.md) | A virtual environment's image had private files |
 | [wait-says-ready-beside-a-replica-that-cannot-catch-up](bugs/wait-says-ready-beside-a-replica-that-cannot-catch-up.md) | `cluster wait` said ready beside a replica that was far behind on a slow link |
+| [waiting-job-loses-its-licence-seat](bugs/waiting-job-loses-its-licence-seat.md) | A parked parent lost its licence seat |
+| [wasi-program-gets-the-first-value](bugs/wasi-program-gets-the-first-value.md) | A WASI program got the first of two values of a variable |
+| [wasi-program-parks-a-file-in-tmp](bugs/wasi-program-parks-a-file-in-tmp.md) | A WASI program's backup in `/tmp` was the only copy of a file |
+| [wasi-touch-is-dropped](bugs/wasi-touch-is-dropped.md) | A WASI program's `touch` was dropped |
+| [wheel-asks-for-the-builders-glibc](bugs/wheel-asks-for-the-builders-glibc.md) | The wheel asked for its builder's glibc |
 | [why-blames-a-task-that-has-ended](bugs/why-blames-a-task-that-has-ended.md) | `kiln why` said that a task waited for other tasks, when they had ended and it waited for a timer |
+| [why-names-a-revoked-pool-node](bugs/why-names-a-revoked-pool-node.md) | `kiln why` said to bring back a node that was revoked |
+| [why-overstates-what-it-knows-of-queues](bugs/why-overstates-what-it-knows-of-queues.md) | `kiln why` gave one shard's queue as the cluster's, and blamed other jobs for short tasks |
 | [wipe-test-lost-nothing](bugs/wipe-test-lost-nothing.md) | The test that wipes two disks at a time sometimes lost nothing |
 | [woken-task-crawls-behind-a-parent](bugs/woken-task-crawls-behind-a-parent.md) | A task that woke behind a sibling that had once had a child ran at a twentieth of its speed |
 | [working-parent-hides-a-stuck-session](bugs/working-parent-hides-a-stuck-session.md) | While a parent computes on a node, large orders that do not reach it are not noticed |
