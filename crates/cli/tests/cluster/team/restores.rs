@@ -309,6 +309,8 @@ fn all_that_a_restore_counts_is_whole_through_seeded_faults() {
     }
     first.finish();
     User::operator(&cluster).kiln("cluster restore backup").fails("backup_incomplete");
+    // The restore that was killed had started the nodes, and had yet to note their process ids.
+    cluster.up();
     let (_, report) = model.run_through_a_fault("cluster restore backup");
     await_epochs(&cluster, 2);
     model.compare(&report, Some(&damaged));
