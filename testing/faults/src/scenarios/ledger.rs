@@ -82,7 +82,14 @@ async fn beside_a_stale_replica(trial: &mut Trial, damage: Kind) -> Result<()> {
     let refused = expect_refusals(trial, tops[0]).await;
     cluster.heal(dead).await?;
     refused.and(cluster.forcing_beside(b, cluster.until_well()).await)?;
-    // Now B must count again: the shard has to do without another.
+    let is_whole = async || {
+        let replicas = cluster.replicas(0).await?;
+        let votes = |it: &&(usize, String)| ["leader", "voter"].contains(&&*it.1);
+        Ok((replicas.iter().filter(votes).count() == 3).then_some(()))
+    };
+    until("the shard to have three voters", is_whole).await?;
+    cluster.until_well().await?;
+    // Now B, or its successor, must count again: the shard has to do without another.
     let other = replicas(trial).await?.into_iter().find(|&node| node != b).unwrap_or(a);
     let dead = cluster.inflict(Kind::Kill, other).await?;
     trial.join_all(&tops).await?;
