@@ -39,7 +39,7 @@ could then make a majority with a replaced replica that had not heard. Now the n
 membership has a voter other than the old disk that knows of the next, so the search follows the chain to the present. `a_disk_that_is_older_than_two_replacements_loses_nothing` is that history.
 
 **What is left cannot be done.** Let c be replaced while it is away, and then b, whose folder is later emptied. Now a gets a disk from before both, c boots, and they reach only b.
-Those three hold the same bytes as after a power loss in which b's disk died and nothing was ever replaced. Kiln promises to carry on there.
+Those three hold the same bytes as after a power loss in which b's disk died and nothing was ever replaced. Kiln promised to carry on there. It [now waits](a-disk-of-any-age.md), which closes this.
 
 ## Forcing
 

@@ -46,6 +46,8 @@ With two racks, `kiln status` does not name the shards that would stop without o
 
 ## The last rack with room
 
+This was [later undone](one-rule-for-durability.md), since it lost joined results.
+
 A second rack whose disks were small and *full* stopped every write, while `kiln status` said that all was well.
 
 | Option | |

@@ -76,7 +76,7 @@ The first idea was five. Working through the late acknowledgement showed it to b
   or an old and an empty one, cannot be noticed and may lose commits.
 - A disk goes back in time only while its process is stopped. Restoring a virtual machine's memory is not covered.
 - A disk that is older than two replacements of its peers does not meet both a replaced replica that has not heard so,
-  and a former one whose folder has been emptied. [No rule can cover that](membership.md#a-disk-of-any-age).
+  and a former one whose folder has been emptied. That assumption [has since been dropped](a-disk-of-any-age.md), and a shard of three no longer restarts beside an empty disk.
 
 ## What it costs
 

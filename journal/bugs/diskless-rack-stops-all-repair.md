@@ -8,4 +8,4 @@
 
 **Fix.** Only [keepers](../keepers.md) are targets. Repair also tries four at *each* distance from the other copies, so far nodes that refuse for any other reason cannot hide a near one. After a refusal, those with the most room go first.
 
-**Test.** `a_rack_without_disks_does_not_stop_repair`, `a_rack_that_is_up_but_does_not_answer_does_not_stop_repair`, and the simulation's mixed layouts.
+**Test.** `a_rack_without_disks_stops_writes_but_not_repair`, `a_rack_that_is_up_but_does_not_answer_does_not_stop_repair`, and the simulation's mixed layouts.

@@ -8,6 +8,8 @@
 
 **Fix.** A store now says when it refuses packs: it is closed, its disk has failed or hangs, or its last three writes failed for any reason. It then counts as having no room, and writers ask after any such refusal.
 
-**Test.** `a_rack_that_has_room_but_cannot_write_stops_neither_writes_nor_repair`, and the simulation's mixed layouts.
+**Later.** Writes [stop again](../one-rule-for-durability.md) if that disk is the only one outside the first rack, until the operator drains it. Repair goes on.
+
+**Test.** `a_rack_that_has_room_but_cannot_write_does_not_stop_repair`, and the simulation's mixed layouts.
 
 **Cost.** A field in `Stats`. Meanwhile new data is in one rack, as while the other is down. Copies still never share a machine while a second keeper's is up, so a farm of two machines stores nothing until such a node is stopped.

@@ -1,0 +1,70 @@
+# A disk of any age
+
+**Problem.** [The design of membership](membership.md#a-disk-of-any-age) called one history impossible to survive, and the guarantees assumed it away. Voter c is replaced while it is away, and b is replaced and wiped.
+Then a gets a disk from before both, and boots with b and c. Those three hold the same bytes as after a power cut that destroyed b's disk, so they carried on.
+On real processes it was [worse](bugs/very-old-disk-loses-joined-jobs-and-pins.md): the two replicas that had every commit joined the fork, and their packs were collected.
+
+The proof was right, and its conclusion was wrong. If two histories cannot be told apart, Kiln can wait in both.
+
+**Rule.** A majority of any voters knows of the next ones. It may include the restarted replica, whose disk may be old. So the lost voters must not be all the rest of it (`lost_witness` in `consensus/recovery/rule.rs`).
+A shard of two or three tolerates no lost voter during a restart, one of four or five tolerates one, and one of six two. Only three and five have changed.
+
+## The model came first
+
+Its assumption about age was deleted, and the old rule is now one that a test takes out to find the loss.
+
+| Voters | Changes | Wipes | States, with one old disk | Run |
+|---|---|---|---|---|
+| 3 | 2 | 1 | Not noted | always |
+| 3 | 2 | 2 | 1,749,737 | once |
+| 2 to 4, from 3 | 2 | 2 | 2,837,218 | with `--ignored` |
+| 4 | 2 | 1 | 11,772,086 | with `--ignored` |
+
+Three changes with two wipes did not finish in the few minutes that it was given.
+
+**A surprise.** Three tests that take out another rule then found no loss: witnesses, notes, and the note of a forcing. The new rule makes up for each of them, by waiting for an operator.
+They are kept, since they spare that operator, and their tests now take the new rule out too.
+
+## Options
+
+| Option | Trouble |
+|---|---|
+| Count a lost voter as silent unless a live leader answers | A leader that was cut off before both replacements still takes itself to lead. In a shard of three, it cannot confirm that without the replica that asks. |
+| Count it as silent always | A shard of five would wait for no reason. |
+| Let a replica that had a leader a moment ago vouch for the voters | Safety would rest on clocks, and it is no help after a power cut. |
+| Keep a note of the voters beside the credential | It helps only if `data` alone is deleted, and the folder may be read-only. |
+| **Wait, for later members or for an operator** | Chosen. If the later members boot, the shard recovers by itself. |
+
+**Cost.** A shard of three needs `force-recover` if a replica restarts between another's loss of its data and its replacement, as when a power cut destroys a disk. That forcing loses nothing.
+In the simulation's `faults`, which loses disks and power within seconds of each other, 60 seeds needed 20 such forcings. Shards of four, which are the default from four machines on, pay nothing while they have all four voters.
+`kiln cluster up` forces by itself if its folder has never added or invited a node from elsewhere, since it can then see every log.
+
+## Never dropping a commit
+
+Several old disks at once can still fork a shard. That is outside the guarantees, but it should not destroy the branch that is right.
+
+- A log records the latest commit that it knows, with its next write or after a second. It refuses to truncate below that.
+- A probe carries that commit. A leader that lacks it neither removes nor replaces the asker, and stops once a quorum has confirmed that it leads.
+- **A wrong guess:** that the guard in the log would do for a running replica. Raft does not compare entries that it knows to have committed, so such a replica never truncated. It took the fork's heartbeats, and never probed anybody.
+  It now ignores all of a term whose leader has contradicted a commit.
+
+Entries are compared by term and index. So a fork goes unnoticed if it has passed that index in the same term, or has purged its log beyond it. A hash of the history would close that, at the price of a new format for every entry and snapshot.
+
+## A last write of zeros
+
+Each frame is now fsynced with an end mark, which its seal and then the next frame overwrite. A log that ends in neither has lost a write, so `force-recover` asks before it counts on that replica. It costs 16 bytes and no fsync.
+A file of an earlier format gets this when it is next written afresh. A disk that puts back the *earlier* bytes is an old disk, for which the operator vouches.
+
+## An abandoned majority
+
+After `force-recover --accept-loss`, the nodes that were left out can confirm jobs if they run where they cannot reach a survivor. No rule prevents that. They hold the same bytes and hear the same silence as when the survivor is dead, and a majority must then carry on.
+Revoking them in the new generation does not help, since they have their own registry. They stop as soon as they reach a survivor, and they [erase nothing](bugs/abandoned-nodes-outvote-the-forced.md).
+
+## Checks that changed
+
+| Was | Is |
+|---|---|
+| Two tests and two fault scenarios in which a shard of three restarts beside an empty or damaged disk | It must refuse, and a forcing that accepts no loss must then keep everything. |
+| The simulation and the seeded fault runs never forced for a lost disk | They force a shard only while it says that this replica is lost. The same checks follow. |
+| The simulation dropped older disk images when it wiped a leaver | It keeps them, and wipes after any number of replacements. |
+| Two tests flipped a log's last bit | They flip the last bit before the end mark. |
