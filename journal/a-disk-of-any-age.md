@@ -36,7 +36,7 @@ They are kept, since they spare that operator, and their tests now take the new 
 | **Wait, for later members or for an operator** | Chosen. If the later members boot, the shard recovers by itself. |
 
 **Cost.** A shard of three needs `force-recover` if a replica restarts between another's loss of its data and its replacement, as when a power cut destroys a disk. That forcing loses nothing.
-In the simulation's `faults`, which loses disks and power within seconds of each other, 60 seeds needed 20 such forcings. Shards of four, which are the default from four machines on, pay nothing while they have all four voters.
+In the simulation's `faults`, which loses disks and power within seconds of each other, 200 seeds needed 63 such forcings. Shards of four, which are the default from four machines on, pay nothing while they have all four voters.
 `kiln cluster up` forces by itself if its folder has never added or invited a node from elsewhere, since it can then see every log.
 
 ## Never dropping a commit
@@ -47,6 +47,8 @@ Several old disks at once can still fork a shard. That is outside the guarantees
 - A probe carries that commit. A leader that lacks it neither removes nor replaces the asker, and stops once a quorum has confirmed that it leads.
 - **A wrong guess:** that the guard in the log would do for a running replica. Raft does not compare entries that it knows to have committed, so such a replica never truncated. It took the fork's heartbeats, and never probed anybody.
   It now ignores all of a term whose leader has contradicted a commit.
+- **A bug of the first version:** the leader waited for that quorum before it answered the probe. A deposed leader has none, so the restarted replicas that were to depose it waited for ever.
+  Seeds 76 and 81 of the simulation's `consensus` showed it. It now answers at once, and `a_deposed_leader_answers_*` has that history.
 
 Entries are compared by term and index. So a fork goes unnoticed if it has passed that index in the same term, or has purged its log beyond it. A hash of the history would close that, at the price of a new format for every entry and snapshot.
 
@@ -58,7 +60,7 @@ A file of an earlier format gets this when it is next written afresh. A disk tha
 ## An abandoned majority
 
 After `force-recover --accept-loss`, the nodes that were left out can confirm jobs if they run where they cannot reach a survivor. No rule prevents that. They hold the same bytes and hear the same silence as when the survivor is dead, and a majority must then carry on.
-Revoking them in the new generation does not help, since they have their own registry. They stop as soon as they reach a survivor, and they [erase nothing](bugs/abandoned-nodes-outvote-the-forced.md).
+Revoking them in the new generation does not help, since they have their own registry. They stop within about five seconds of reaching a survivor, and they [erase nothing](bugs/abandoned-nodes-outvote-the-forced.md).
 
 ## Checks that changed
 

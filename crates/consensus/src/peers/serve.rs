@@ -190,7 +190,7 @@ impl<C: LogCommand> Replicas<C> {
         let Some(handle) = self.handle(probe.shard) else { return reply };
         probe.from.iter().for_each(|member| handle.heard_from(member));
         if let Some((id, running)) = probe.asker.zip(handle.running())
-            && running.check_history(probe.commit, probe.from.map(|it| it.address)).await
+            && running.check_history(probe.commit, probe.from.map(|it| it.address))
         {
             reply.removal = running.confirm_removal(id).await;
         }

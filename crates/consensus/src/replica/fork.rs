@@ -24,26 +24,31 @@ impl RunningReplica {
         *forked_term == Some(term)
     }
 
-    /// Whether its log has `commit`, which the replica at `holder` knows of. If not, although it leads
-    /// and so should have every commit, it stops.
-    pub async fn check_history(
-        &self,
-        commit: Option<KnownCommit>,
-        holder: Option<SocketAddr>,
-    ) -> bool {
+    /// Whether its log has `commit`, which the replica at `holder` knows of. It does not wait for a
+    /// quorum, since that may need the replica which is waiting for this answer.
+    pub fn check_history(&self, commit: Option<KnownCommit>, holder: Option<SocketAddr>) -> bool {
         let commit = commit.filter(|it| it.lineage == self.lineage.key());
-        let has_commit = || commit.is_none_or(|it| self.log.has_commit(it.entry));
-        if has_commit() {
-            return true;
+        let missing = commit.map(|it| it.entry).filter(|&it| !self.log.has_commit(it));
+        missing
+            .inspect(|&entry| _ = self.missing_commit.send_replace(Some((entry, holder))))
+            .is_none()
+    }
+
+    /// Says why it must stop for good, once it lacks a commit although a quorum confirms that it leads.
+    pub(super) async fn until_forked(&self) -> String {
+        let mut reports = self.missing_commit.subscribe();
+        loop {
+            _ = reports.changed().await;
+            let Some((entry, holder)) = *reports.borrow_and_update() else { continue };
+            let is_confirmed = self.raft.is_leader() && self.confirmed_term().await.is_some();
+            if is_confirmed && !self.log.has_commit(entry) {
+                let holder =
+                    holder.map_or("a moved replica".into(), |it| format!("the replica at {it}"));
+                return format!(
+                    "it lacks commits that {holder} has, so several of the shard's disks must be old copies. \
+                     Stop the nodes that were restored, and run `kiln cluster force-recover` with the others"
+                );
+            }
         }
-        if self.raft.is_leader() && self.confirmed_term().await.is_some() && !has_commit() {
-            let holder =
-                holder.map_or("a moved replica".into(), |it| format!("the replica at {it}"));
-            _ = self.fork.set(format!(
-                "it lacks commits that {holder} has, so several of the shard's disks must be old copies. \
-                 Stop the nodes that were restored, and run `kiln cluster force-recover` with the others"
-            ));
-        }
-        false
     }
 }

@@ -372,8 +372,8 @@ impl<C: LogCommand> Lifecycle<C> {
         let step = tokio::select! {
             biased;
             reason = running.failure() => LifecycleStep::Fail(reason),
-            reason = running.fork.wait() => {
-                LifecycleStep::Halt(reason.clone(), running.last_progress().into())
+            reason = running.until_forked() => {
+                LifecycleStep::Halt(reason, running.last_progress().into())
             }
             step = await_request(handle, &mut self.requests, occupant) => step,
             () = handle.until_superseded(&running.lineage) => LifecycleStep::Load,

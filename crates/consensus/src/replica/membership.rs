@@ -269,7 +269,7 @@ impl MembershipKeeper<'_> {
         let running = self.running;
         let held = self.probe(host).await?.state_in(&running.lineage);
         let commit = held.log().and_then(ReplicaProgress::known_commit);
-        if !running.check_history(commit, Some(host.address)).await {
+        if !running.check_history(commit, Some(host.address)) {
             return Err(format!("{} has commits that this replica lacks", host.address));
         }
         let replaces = held.progress().map(|progress| progress.id);

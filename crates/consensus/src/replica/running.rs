@@ -3,6 +3,7 @@
 use std::{
     convert::Infallible,
     future::pending,
+    net::SocketAddr,
     sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
@@ -12,7 +13,7 @@ use kiln_types::{NodeId, ShardIdentity};
 use openraft::{Instant as _, ReadPolicy, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, SetOnce},
+    sync::{Notify, watch},
     time::sleep,
 };
 
@@ -54,8 +55,8 @@ pub(crate) struct RunningReplica {
     /// The rack or machine that has most of the voters, and any reason why it must, while this leader
     /// holds commands back for that.
     pub majority_holder: Mutex<Option<String>>,
-    /// Why it must stop for good, once it has found that its shard's history has [forked](super::fork).
-    pub(super) fork: SetOnce<String>,
+    /// The last commit that it was told of and lacked, and who has it. See [`super::fork`].
+    pub(super) missing_commit: watch::Sender<Option<(LogId, Option<SocketAddr>)>>,
     /// The term of the latest leader whose log contradicts this replica's commits.
     pub(super) forked_term: Mutex<Option<u64>>,
     /// See [`ReplicaIdentity::owed`].
@@ -90,7 +91,7 @@ impl RunningReplica {
             abstains: AtomicBool::new(false),
             hand_overs: Mutex::default(),
             majority_holder: Mutex::default(),
-            fork: SetOnce::new(),
+            missing_commit: watch::Sender::default(),
             forked_term: Mutex::default(),
             floor: Mutex::new(floor),
         }

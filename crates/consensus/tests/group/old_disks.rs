@@ -93,3 +93,18 @@ async fn a_member_of_a_fork_does_not_drop_its_commits_for_it() {
         check_fork_is_stopped(cluster, &[0, 1, 2], &[3]).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deposed_leader_answers_the_restarted_replicas_whose_commits_it_lacks() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.nodes[0].endpoint.cut();
+    cluster.until("another leads", |it| it.leadership().is_some_and(|(node, _)| node != 0)).await;
+    cluster.commit("b").await;
+    sleep(A_WHILE).await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.nodes[0].endpoint.heal();
+    start(&mut cluster, &[1, 2]).await;
+    cluster.settle(&[0, 1, 2], &["a", "b"]).await;
+}
