@@ -75,8 +75,8 @@ impl Leader {
         if is_new && latest != outlived {
             return;
         }
-        // The join that is on its way may be of this folder after a move, which `moved` does not show yet.
-        if is_new && hello.is_arriving && self.proposals.joining(node.id).is_some() {
+        // The join that is on its way may follow a move, which neither the roster nor `moved` shows yet.
+        if is_new && self.proposals.joining(node.id).is_some() {
             return;
         }
         if hello.folder.move_count > 0 && hello.folder != moved {

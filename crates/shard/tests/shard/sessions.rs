@@ -250,6 +250,34 @@ async fn a_folder_that_was_left_behind_by_a_move_cannot_take_its_nodes_place_bac
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_moved_node_is_not_shut_out_by_its_original_while_its_join_is_being_committed() {
+    let rig = Rig::start().await;
+    let (here, there) = (rig.new_node("mover"), rig.new_node("mover"));
+    let greet = async |endpoint, incarnation, folder: FolderStamp| {
+        let mut info = info("mover", endpoint);
+        info.node.incarnation = Incarnation(incarnation);
+        let mut node = Worker::open(info, endpoint, rig.host.address(), &[]).await;
+        (node.hello.folder, node.hello.is_arriving) = (folder, folder.move_count > 0);
+        node.say_hello();
+        // A leader challenges a process only if it knows another of that node.
+        if incarnation > 1 {
+            node.next(|order| matches!(order, Order::Challenge).then_some(())).await;
+            node.say_hello();
+        }
+        sleep(Duration::from_millis(100)).await;
+        node
+    };
+    let original = FolderStamp { id: 7, move_count: 0 };
+    let _first = greet(&here, 1, original).await;
+    rig.disk.set_sync_time(Duration::from_millis(500));
+    let _racing = (greet(&there, 2, original.moved()).await, greet(&here, 3, original).await);
+    sleep(Duration::from_secs(3)).await;
+    let roster = rig.call(&GetRoster { shard: SHARD }).await;
+    let mover = roster.nodes.iter().find(|it| it.info.name == "mover").unwrap();
+    assert_eq!(mover.info.node.address, there.address());
+}
+
+#[tokio::test(start_paused = true)]
 async fn orders_that_arrive_do_not_hide_that_a_nodes_own_frames_are_stuck() {
     let rig = Rig::start().await;
     let mut worker = rig.worker().await;
