@@ -14,6 +14,8 @@ named an image by one list and copied by another, put all libraries in one folde
 `LD_DEBUG=libs` gives those paths: 207 for numpy, Pillow and `tar`. They are kept beside the image, so an unchanged image costs only a `stat` of each.
 The first try read them from standard error. `ldd` joins that to its output, so the image had no library at all, and could not start.
 
+The first version also named an image by its lock's path, so each checkout made its own copy: about 20 in one run of the tests, where 3 had done. Only a `uv.lock`'s folder counts now.
+
 Finding that example's image took 88 to 111 ms of processor time before, and takes 104 to 138 ms now, in four runs of each in turn on a machine with a load of 70. It now also stamps the standard library and 605 time zones.
 Making it took 10 s of processor time before, and 14 s now, in one run of each. A lock's packages are now copied once more.
 

@@ -74,12 +74,13 @@ class Request:
         if lock:
             paths += [*map(os.path.expanduser, PIP_SETTINGS), f"{sys.prefix}/pip.conf"]
             paths.append(os.getenv("PIP_CONFIG_FILE", ""))
-        # uv reads which groups of packages to install from the project's settings.
+        # uv reads more from the project's folder. A lock for pip that does so is resolved at each run.
+        project = lock.parent if lock and lock.name == "uv.lock" else None
         texts = [*sorted(HERE.glob("*.py")), *([lock] if lock else [])]
-        texts += lock.parent.glob("pyproject.toml") if lock and lock.name == "uv.lock" else []
+        texts += project.glob("pyproject.toml") if project else []
         variables = sorted(it for it in os.environ.items() if it[0].startswith(VARIABLES))
         stamps = [(it, stamp(it)) for it in paths]
-        self.name = digest(sdk, sys.executable, lock, [it.read_bytes() for it in texts], variables, stamps)
+        self.name = digest(sdk, sys.executable, project, [it.read_bytes() for it in texts], variables, stamps)
 
 
 def main(cache: str, sdk: str, *options: str) -> None:

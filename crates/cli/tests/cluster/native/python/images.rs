@@ -96,7 +96,8 @@ fn an_image_is_made_again_when_a_library_changes_and_only_then() {
     let make = || image(&cluster, "empty.txt", &["--program", &program]);
     let (first, _) = make();
     assert_eq!(printed(&cluster, &first, &["one"]), "1");
-    assert_eq!(make(), (first, false));
+    cluster.write("elsewhere/empty.txt", "");
+    assert_eq!(image(&cluster, "elsewhere/empty.txt", &["--program", &program]), (first, false));
     library(&cluster, "one", 2);
     assert_eq!(printed(&cluster, &make().0, &["one"]), "2");
 }
