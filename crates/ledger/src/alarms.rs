@@ -28,6 +28,10 @@ impl Alarms {
         self.by_task.contains_key(&task)
     }
 
+    pub(crate) fn first(&self) -> Option<(Duration, TaskId)> {
+        self.by_time.get_min().copied()
+    }
+
     pub(crate) fn set(&mut self, task: TaskId, time: Duration) {
         self.clear(task);
         self.by_task.insert(task, time);
@@ -54,19 +58,16 @@ impl Ledger {
         self.clock
     }
 
-    /// When the next alarm or deadline is due, by that clock. It takes effect only if the log gets an entry then.
+    /// When the next alarm, deadline or pulse is due, by that clock. It takes effect only if the log gets an entry then.
     pub fn next_deadline(&self) -> Option<Duration> {
-        let firsts = [self.deadlines.first(), self.alarms.by_time.get_min()];
-        firsts.into_iter().flatten().map(|&(time, _)| time).min()
+        self.alarms.first().map(|it| it.0).into_iter().chain(self.next_pulse()).min()
     }
 
     /// Acts on all that is due by `clock`. Call this before applying each entry, with its clock.
     pub fn advance_clock(&mut self, clock: Duration, effects: &mut Vec<Effect>) {
+        self.leave_out_outage(clock);
         self.clock = self.clock.max(clock);
-        while let Some(&(due, root)) = self.deadlines.first().filter(|it| it.0 <= self.clock) {
-            self.deadlines.remove(&(due, root));
-            self.fail_for_deadline(root);
-        }
+        self.fail_overdue_jobs();
         self.ring_alarms();
         self.review_seats(None);
         self.update_history(CommandDetails::default());
@@ -99,9 +100,6 @@ impl Ledger {
     fn ring(&mut self, id: TaskId) {
         self.alarms.clear(id);
         let Some(task) = self.task_mut(id) else { return };
-        if task.spec.options.is_for_client() {
-            return self.fail_for_lease(id.job);
-        }
         task.note_progress();
         let nodes = Vec::from_iter(task.live().iter().map(|it| it.node));
         self.effects.extend(nodes.into_iter().map(Effect::Alarm));

@@ -13,6 +13,7 @@ mod event_history;
 mod fresh_starts;
 mod history;
 mod job;
+mod led_time;
 mod open_jobs;
 mod privacy;
 mod quota;
@@ -82,7 +83,13 @@ pub struct Ledger {
     /// The shard's clock at the latest entry. It counts only time that leaders have measured.
     #[serde(default)]
     clock: Duration,
-    /// The roots of the jobs that have deadlines, by when they fail on that clock.
+    /// How much of that is not [led time](Self::led_time).
+    #[serde(default)]
+    leaderless: Duration,
+    /// When the open jobs fail in led time, unless their clients report.
+    #[serde(default)]
+    leases: alarms::Alarms,
+    /// The roots of the jobs that have deadlines, by when they fail in led time.
     #[serde(default)]
     deadlines: BTreeSet<(Duration, TaskId)>,
     #[serde(default)]

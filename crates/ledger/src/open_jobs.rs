@@ -1,7 +1,7 @@
 //! Jobs whose root is a client, such as a `kiln ninja` that owns its build's graph.
 //!
-//! The root stays parked from its submit to its end, so no node is ever asked to run it. Its alarm
-//! is its lease. Each report sets that again, and the job fails if it rings. So a client
+//! The root stays parked from its submit to its end, so no node is ever asked to run it. The job has a
+//! lease, in led time. Each report renews that, and the job fails if it ends. So a client
 //! that is killed leaves nothing running for long. `protocol/open_jobs.rs` has the calls.
 
 use std::sync::Arc;
@@ -90,10 +90,10 @@ impl Ledger {
 
     pub(crate) fn renew_lease(&mut self, id: JobId) {
         let lease = self.live_job_mut(id).tasks[0].spec.options.limits.time;
-        self.alarms.set(id.root(), self.clock.saturating_add(lease));
+        self.leases.set(id.root(), self.led_time().saturating_add(lease));
     }
 
-    /// Call this when an open job's alarm has rung.
+    /// Call this when an open job's lease has ended.
     pub(crate) fn fail_for_lease(&mut self, id: JobId) {
         let lease_s = self.live_job_mut(id).tasks[0].spec.options.limits.time.as_secs_f64();
         let message =

@@ -50,7 +50,7 @@ impl Ledger {
         let mut job = Job {
             user,
             reuse,
-            due: options.deadline.map(|it| self.clock.saturating_add(it)),
+            due: options.deadline.map(|it| self.led_time().saturating_add(it)),
             options,
             rules: Rules::default(),
             secret,
@@ -333,6 +333,7 @@ impl Ledger {
             if let Some(due) = job.due.take() {
                 self.deadlines.remove(&(due, id));
             }
+            self.leases.clear(id);
             self.quotas.close(job);
             self.room.close(&job.user, id.job);
             self.retention.recent.add(id.job, job);

@@ -1,6 +1,6 @@
 //! Pinned jobs, which neither expire nor can be deleted until their pins end.
 //!
-//! A pin runs on the shard's clock, so it never ends early. It changes nothing about where a job is stored:
+//! A pin runs on led time, so it never ends early. It changes nothing about where a job is stored:
 //! a segment that has a pinned job outlasts its time for that job alone.
 
 use std::{
@@ -27,6 +27,9 @@ pub struct JobPins {
     #[serde(deserialize_with = "kiln_types::decode_map")]
     counts: OrdMap<Arc<str>, u32>,
     last_number: u64,
+    /// It may stay set until the next expiry.
+    #[serde(default)]
+    may_have_timed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,7 +41,7 @@ struct PinnedJob {
 }
 
 impl JobPins {
-    /// A job's pin, as of `clock` on the shard's clock.
+    /// A job's pin, as of `clock` in led time.
     pub fn get(&self, job: JobId, clock: Duration) -> Option<JobPin> {
         let &PinnedJob { number, until, .. } = self.pins.get(&job)?;
         Some(JobPin { number, left: (until < Duration::MAX).then(|| until.saturating_sub(clock)) })
@@ -64,6 +67,10 @@ impl JobPins {
         self.pins.contains_key(&job)
     }
 
+    pub(crate) fn may_have_timed(&self) -> bool {
+        self.may_have_timed
+    }
+
     fn keep(&mut self, job: JobId, owner: Arc<str>, until: Duration) {
         let earlier = self.pins.get(&job).cloned();
         if earlier.is_none() {
@@ -75,6 +82,7 @@ impl JobPins {
         }
         let (owner, until) = earlier.map_or((owner, until), |it| (it.owner, it.until.max(until)));
         self.last_number += 1;
+        self.may_have_timed |= until < Duration::MAX;
         self.pins.insert(job, PinnedJob { owner, number: self.last_number, until });
     }
 
@@ -96,11 +104,11 @@ impl Ledger {
     pub(crate) fn change_pin(&mut self, job: JobId, owner: Arc<str>, change: PinChange) {
         match change {
             PinChange::Keep(time) if self.has_job(job) => {
-                let until = self.clock.saturating_add(time.unwrap_or(Duration::MAX));
+                let until = self.led_time().saturating_add(time.unwrap_or(Duration::MAX));
                 self.retention.pins.keep(job, owner, until);
             }
             PinChange::End(number)
-                if self.pins().get(job, self.clock).is_some_and(|it| it.number == number) =>
+                if self.pins().get(job, self.led_time()).is_some_and(|it| it.number == number) =>
             {
                 self.end_pin(job)
             }
@@ -109,9 +117,11 @@ impl Ledger {
     }
 
     pub(super) fn end_due_pins(&mut self) {
-        let due = self.pins().pins.iter().filter(|(_, pinned)| pinned.until <= self.clock);
+        let due = self.pins().pins.iter().filter(|(_, pinned)| pinned.until <= self.led_time());
         let due = Vec::from_iter(due.take(END_STEP).map(|(&job, _)| job));
         due.into_iter().for_each(|job| self.end_pin(job));
+        let pins = &mut self.retention.pins;
+        pins.may_have_timed = pins.pins.values().any(|it| it.until < Duration::MAX);
     }
 
     fn end_pin(&mut self, job: JobId) {

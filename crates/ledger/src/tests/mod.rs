@@ -137,6 +137,14 @@ struct Rig {
 }
 
 impl Rig {
+    /// Moves the shard's clock on as a leader does, with an entry whenever the ledger asks for one.
+    fn lead_until(&mut self, clock: std::time::Duration) {
+        while let Some(next) = self.ledger.next_deadline().filter(|&it| it < clock) {
+            self.ledger.advance_clock(next, &mut Vec::new());
+        }
+        self.ledger.advance_clock(clock, &mut Vec::new());
+    }
+
     /// Three nodes, and a job whose root waits.
     fn new() -> Self {
         let mut rig = Self::default();
@@ -229,6 +237,7 @@ impl Rig {
                 let may_wake = open_children > 0
                     || awaits_other
                     || self.ledger.alarms.is_set(id)
+                    || self.ledger.leases.is_set(id)
                     || task.is_reserved;
                 assert!(task.state != TaskState::Parked || may_wake);
                 live.extend(task.live().iter().map(|it| (it.node, id, it.number)));

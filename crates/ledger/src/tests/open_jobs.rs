@@ -27,7 +27,7 @@ fn report(rig: &mut Rig, tasks: Vec<ClientTask>, verdict: Option<Verdict>) {
 }
 
 fn advance_to(rig: &mut Rig, clock: Duration) {
-    rig.ledger.advance_clock(clock, &mut Vec::new());
+    rig.lead_until(clock);
     rig.check_invariants();
 }
 
@@ -88,4 +88,19 @@ fn no_other_job_can_be_fed_and_no_other_task_can_ask_for_a_client() {
     child.options.labels.insert(CLIENT_LABEL.into());
     let (child, _) = rig.spawn_spec(root, child);
     assert!(matches!(rig.ledger.outcome(child), Some(Outcome::Failed(_))));
+}
+
+#[test]
+fn an_outage_takes_two_seconds_from_a_lease_and_from_a_deadline() {
+    let (mut rig, other) = (open(), JobId([3; 16]));
+    let options = kiln_types::JobOptions { deadline: Some(LEASE), ..Default::default() };
+    rig.apply(LedgerCommand::Submit(Submission { options, ..submission(other, spec("root")) }));
+    let have_ended = |rig: &Rig| [JOB, other].map(|it| rig.ledger.outcome(it.root()).is_some());
+    let (outage, due) = (LEASE * 100, LEASE * 101 - Duration::from_secs(2));
+    rig.ledger.advance_clock(outage, &mut Vec::new());
+    advance_to(&mut rig, due - Duration::from_nanos(1));
+    assert_eq!(have_ended(&rig), [false; 2]);
+    advance_to(&mut rig, due);
+    assert_eq!(have_ended(&rig), [true; 2]);
+    assert_eq!(rig.ledger.next_deadline(), None);
 }

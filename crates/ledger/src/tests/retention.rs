@@ -200,7 +200,7 @@ fn a_pin_keeps_one_job_of_a_segment_for_its_time_and_then_leaves_nothing_behind(
         }
         rig.apply(delete(jobs[0]));
         let on_day = |rig: &mut Rig, day| {
-            rig.ledger.advance_clock(DAY * day, &mut Vec::new());
+            rig.lead_until(DAY * day);
             (0..2).for_each(|_| expire(rig, DAY * day));
             jobs.map(|job| (rig.ledger.has_job(job), rig.ledger.gone(job)))
         };
@@ -222,4 +222,15 @@ fn a_pin_keeps_one_job_of_a_segment_for_its_time_and_then_leaves_nothing_behind(
         let archive = rig.ledger.archive();
         assert_eq!(archive.ids_from(JobId([0; 16])).count() + archive.segments(0..9).count(), 0);
     }
+}
+
+#[test]
+fn an_outage_takes_only_seconds_from_a_timed_pin() {
+    let mut rig = Rig::new();
+    let job = run(&mut rig, "ada", 0, value(7)).unwrap();
+    pin(&mut rig, job, PinChange::Keep(Some(DAY)));
+    rig.ledger.advance_clock(DAY * 2, &mut Vec::new());
+    expire(&mut rig, Duration::ZERO);
+    let left = rig.ledger.pins().get(job, rig.ledger.led_time()).and_then(|it| it.left);
+    assert_eq!(left, Some(DAY - Duration::from_secs(6)));
 }

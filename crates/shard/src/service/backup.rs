@@ -91,7 +91,8 @@ fn pins(
 fn job_pins(ShardState { ledger, .. }: &ShardState, after: Option<JobId>) -> Vec<ExportedJobPin> {
     let pins = ledger.pins();
     let describe = |job| {
-        let (user, left) = (pins.owner_of(job)?.to_string(), pins.get(job, ledger.clock())?.left);
+        let (user, left) =
+            (pins.owner_of(job)?.to_string(), pins.get(job, ledger.led_time())?.left);
         Some(ExportedJobPin { job, user, left })
     };
     pins.jobs_after(after).take(PAGE_JOBS).filter_map(describe).collect()

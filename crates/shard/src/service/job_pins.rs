@@ -30,7 +30,7 @@ pub(super) async fn change(
 ) -> LookupReply<Option<JobPin>> {
     let pin = move |_: &Leader, ShardState { ledger, .. }: &ShardState| {
         let pins = ledger.pins();
-        (pins.get(job, ledger.clock()), pins.owner_of(job).cloned())
+        (pins.get(job, ledger.led_time()), pins.owner_of(job).cloned())
     };
     let (before, owner) = inbox.ask_confirmed(pin).await?;
     // A pin knows its job's owner, so it can be ended even if the job's record is lost.

@@ -81,8 +81,14 @@ async fn page(
     let begun = inbox.ask_confirmed(move |leader, state| {
         let ledger = &state.ledger;
         let (archive, pins) = (ledger.archive().clone(), ledger.pins().clone());
-        let search =
-            Search { matcher, count, enough_since_unix_us, archive, pins, clock: ledger.clock() };
+        let search = Search {
+            matcher,
+            count,
+            enough_since_unix_us,
+            archive,
+            pins,
+            clock: ledger.led_time(),
+        };
         (search.in_ledger(ledger, from, leader.unix_us()), Arc::new(search))
     });
     let (mut page, search) = begun.await?;

@@ -53,7 +53,7 @@ impl LocalShards {
             inbox
                 .ask(|_, ShardState { ledger, .. }| {
                     let mut page = views::with_node_names(page?, ledger.roster());
-                    page.job.pin = ledger.pins().get(page.job.id, ledger.clock());
+                    page.job.pin = ledger.pins().get(page.job.id, ledger.led_time());
                     Ok(page)
                 })
                 .await
