@@ -50,6 +50,9 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [ci-failures](ci-failures.md) | Which tests that failed by timing showed a race, and which only a starved machine |
 | [races-in-a-guest](races-in-a-guest.md) | A guest meets the ends that it waits for one at a time |
 | [timers-are-times](timers-are-times.md) | A timer is a time on the shard's clock, and the ledger holds one alarm |
+| [a-disk-of-any-age](a-disk-of-any-age.md) | A disk of any age |
+| [led-time](led-time.md) | Leaving outages out of deadlines |
+| [one-rule-for-durability](one-rule-for-durability.md) | One rule says what is durable |
 
 | Data | |
 |---|---|
@@ -351,6 +354,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [copied-node-votes-twice-and-loses-jobs](bugs/copied-node-votes-twice-and-loses-jobs.md) | A node's folder was copied to a new machine, the old one booted again, and accepted jobs were lost |
 | [copied-time-stays-stale](bugs/copied-time-stays-stale.md) | A copy kept the old time of an undeclared input *(partly)* |
 | [copies-count-on-a-node-that-loses-large-packets](bugs/copies-count-on-a-node-that-loses-large-packets.md) | Copies count on a node that cannot serve them |
+| [copies-go-to-one-rack-while-the-other-is-full-or-away](bugs/copies-go-to-one-rack-while-the-other-is-full-or-away.md) | Results and uploads were confirmed in one rack while the other was full, down or stopping |
 | [copy-lacks-extended-attributes](bugs/copy-lacks-extended-attributes.md) | A native command's copy of a file lacks its extended attributes |
 | [copy-loses-executable-only-on-cluster](bugs/copy-loses-executable-only-on-cluster.md) | `cargo test` kept a copied script executable, and let a task catch a panic |
 | [core-client-aborts-at-exit](bugs/core-client-aborts-at-exit.md) | A client that had done its work sometimes died of SIGABRT as it exited |
@@ -367,6 +371,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [dated-side-output-stays-stale](bugs/dated-side-output-stays-stale.md) | An undeclared output with a date stayed stale |
 | [dead-newcomer-leaves-commits-in-one-rack](bugs/dead-newcomer-leaves-commits-in-one-rack.md) | With two racks, a newcomer's death leaves a second or two of commits in the larger alone |
 | [dead-newcomer-stops-a-restarted-shard](bugs/dead-newcomer-stops-a-restarted-shard.md) | A newcomer that dies while it catches up stops a shard of three that restarts |
+| [deadline-counts-time-without-a-leader](bugs/deadline-counts-time-without-a-leader.md) | A deadline counted the time in which its shard had no leader |
 | [default-of-sixteen-shards-is-unstable](bugs/default-of-sixteen-shards-is-unstable.md) | A farm of thousands of nodes got 16 shards by default, which kept changing leaders |
 | [deleted-clusters-nodes-overwrite-the-next](bugs/deleted-clusters-nodes-overwrite-the-next.md) | A deleted cluster's nodes overwrote the next one's ledger |
 | [deleted-job-defeats-reuse](bugs/deleted-job-defeats-reuse.md) | A result was not reused if its job was deleted just after it ended |
@@ -648,6 +653,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [module-cache-deletes-users-files](bugs/module-cache-deletes-users-files.md) | The cache of modules deleted a user's files |
 | [mount-at-refuses-empty-folder](bugs/mount-at-refuses-empty-folder.md) | `mount_at` refused an empty folder of a mounted tree |
 | [mount-behind-a-symlink-loses-its-times](bugs/mount-behind-a-symlink-loses-its-times.md) | A mount behind a symlink of the image lost its real times |
+| [moved-node-is-shut-out-during-its-first-join](bugs/moved-node-is-shut-out-during-its-first-join.md) | A moved node was shut out if its original said hello during its first join |
 | [name-means-an-older-job-after-an-outage](bugs/name-means-an-older-job-after-an-outage.md) | After an outage, a name meant an older job |
 | [named-build-records-no-job](bugs/named-build-records-no-job.md) | A named build made no job, and colleagues fetched the older one |
 | [nan-text-becomes-null](bugs/nan-text-becomes-null.md) | The text `"NaN"` in one argument became null, if another had `"inf"` in a tagged enum |
@@ -845,6 +851,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [replaced-replica-ignores-a-leader-that-moved](bugs/replaced-replica-ignores-a-leader-that-moved.md) | A replica that was replaced while it was away never erased itself, if the leader had moved meanwhile |
 | [replacement-operator-cannot-renew-or-force](bugs/replacement-operator-cannot-renew-or-force.md) | After the documented recovery from a lost operator's credential, `renew` and `force-recover` failed |
 | [replica-on-full-disk-never-replaced](bugs/replica-on-full-disk-never-replaced.md) | A replica whose disk was full was never replaced |
+| [replicas-on-leaves-every-shard-in-one-rack](bugs/replicas-on-leaves-every-shard-in-one-rack.md) | With `--replicas-on`, a farm of several racks lost every job and pin with one |
 | [rerun-calls-running-task-cancelled](bugs/rerun-calls-running-task-cancelled.md) | `kiln rerun` told a task that one which it had been given was cancelled, although that was still running |
 | [rest-build-script-misses-older-file](bugs/rest-build-script-misses-older-file.md) | Stale code was built if an older file replaced a watched one before any build had succeeded |
 | [rest-dead-attempts-writes-fail-retry](bugs/rest-dead-attempts-writes-fail-retry.md) | A job that fitted in its quota failed with `over_quota` if its node died |
@@ -919,6 +926,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [scrub-takes-no-descriptors-for-damage](bugs/scrub-takes-no-descriptors-for-damage.md) | A node that had run out of file descriptors called its sound copies damaged |
 | [seal-leaks-into-a-value](bugs/seal-leaks-into-a-value.md) | A task was given the SDK's private bytes in place of a handle's text |
 | [sealed-handle-picks-another-variant](bugs/sealed-handle-picks-another-variant.md) | A task was silently given the wrong variant of an untagged enum |
+| [second-node-on-a-machine-puts-a-whole-shard-on-it](bugs/second-node-on-a-machine-puts-a-whole-shard-on-it.md) | A second node on a machine, with no `rack`, got a whole shard put on that machine |
 | [second-put-writes-a-root-pack](bugs/second-put-writes-a-root-pack.md) | A put of a file of over 2 MiB that is stored already still writes a small pack |
 | [seconds-between-a-steps-files-are-lost](bugs/seconds-between-a-steps-files-are-lost.md) | Files that a step wrote seconds apart got one time |
 | [set-keyed-by-name-depends-on-whole-trees](bugs/set-keyed-by-name-depends-on-whole-trees.md) | A cached task that passed on a set of named trees ran again after every edit |
@@ -951,6 +959,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [standard-input-has-a-made-up-time-and-mode](bugs/standard-input-has-a-made-up-time-and-mode.md) | A file that was standard input had a made-up time and mode |
 | [starved-shard-serves-the-revoked](bugs/starved-shard-serves-the-revoked.md) | `revoke` took starved nodes for paused ones, and their shard then served the revoked user |
 | [status-healthy-while-a-shard-lacks-a-node](bugs/status-healthy-while-a-shard-lacks-a-node.md) | Status said healthy while one shard could not reach a node, and jobs waited for it |
+| [status-says-nothing-is-lost-with-the-only-rack-that-has-disks](bugs/status-says-nothing-is-lost-with-the-only-rack-that-has-disks.md) | `kiln status` said that losing a rack loses nothing, while only that rack had disks |
 | [step-is-not-its-user](bugs/step-is-not-its-user.md) | `whoami` gave `kiln`, and `chgrp`, `setcap` and `script` failed |
 | [step-stores-the-stand-in-for-home](bugs/step-stores-the-stand-in-for-home.md) | A step stored `/.kiln-home` in place of the home folder (*partly*) |
 | [step-waits-for-the-network-for-ever](bugs/step-waits-for-the-network-for-ever.md) | A step that waits for a server never ended |
@@ -1053,6 +1062,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [valid-arguments-refused](bugs/valid-arguments-refused.md) | `kiln run` refused four kinds of argument that the documents allow (*partly*) |
 | [venv-image-fails-a-retry-on-another-runner](bugs/venv-image-fails-a-retry-on-another-runner.md) | A virtual environment's image failed a retry on another runner |
 | [venv-image-uploads-private-files](bugs/venv-image-uploads-private-files.md) | A virtual environment's image had private files |
+| [very-old-disk-loses-joined-jobs-and-pins](bugs/very-old-disk-loses-joined-jobs-and-pins.md) | A very old disk forked a shard, and the intact replicas joined the fork |
 | [wait-says-ready-beside-a-replica-that-cannot-catch-up](bugs/wait-says-ready-beside-a-replica-that-cannot-catch-up.md) | `cluster wait` said ready beside a replica that was far behind on a slow link |
 | [waiting-job-loses-its-licence-seat](bugs/waiting-job-loses-its-licence-seat.md) | A parked parent lost its licence seat |
 | [wasi-program-gets-the-first-value](bugs/wasi-program-gets-the-first-value.md) | A WASI program got the first of two values of a variable |
@@ -1070,3 +1080,4 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [write-to-a-linked-file-hangs](bugs/write-to-a-linked-file-hangs.md) | A write to a linked file could hang its command |
 | [writers-wait-for-each-others-quota](bugs/writers-wait-for-each-others-quota.md) | A job near its quota neither ended nor failed (*partly*) |
 | [wrong-task-is-recomputed](bugs/wrong-task-is-recomputed.md) | The wrong task was run again for a lost result |
+| [zeroed-last-write-lets-a-forcing-lose-a-commit](bugs/zeroed-last-write-lets-a-forcing-lose-a-commit.md) | A last write that had turned to zeros let a forced recovery lose a commit without asking |

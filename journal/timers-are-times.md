@@ -24,7 +24,7 @@ These were weighed by reasoning, and only the last was built.
 - A poll that finds a timer certainly due waits for the alarm. It cannot know sooner whether a child was in time.
 
 An alarm that is too early is left to ring. A parent with a timeout for each of 10,000 children thus seldom moves it, where it logged a start and a stop for each. That was not timed.
-Timers that begin within 100 µs share a marker. A million in one second take under 100 kB of history, which a test checks.
+Timers of one length that begin within 100 µs share a marker. A million in one second take under 100 kB of history, which a test checks.
 
 A node knows the shard's clock only to within a grant's round trip, and a grant that a stalled leader answers late says little. So the node keeps the better of that and its last bound.
 

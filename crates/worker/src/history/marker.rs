@@ -1,5 +1,7 @@
 //! The entries in which a node records what it has told a parent.
 
+use std::time::Duration;
+
 use bytes::{Buf, Bytes};
 use kiln_types::ClockKind;
 use serde::{Deserialize, Serialize};
@@ -9,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Marker {
     /// This many calls in a row told it nothing new: a wait reported no end, a clock had not moved,
-    /// or a timer began with the last.
+    /// or a timer began with the last and was as long.
     Unchanged(u32),
     /// A wait reported this many ends. The last had a number that was higher by `advance` than that of
     /// the last one before.
@@ -20,8 +22,9 @@ pub(super) enum Marker {
     Monotonic(i64),
     /// The same for the processor's clock.
     Processor(i64),
-    /// A timer began this many nanoseconds after the last, by the shard's clock.
-    TimerStart(i64),
+    /// A timer began this many nanoseconds after the last, by the shard's clock. A replay must ask for the
+    /// same duration, or a shorter timer would count from a call that was not its own.
+    TimerStart { change_ns: i64, duration: Duration },
     /// A wait reported the earliest `timer_count` timers, and ends as for [`Self::Heard`], if `count` is not zero.
     Fired { timer_count: u32, count: u32, advance: i64 },
 }

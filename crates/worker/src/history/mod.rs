@@ -156,17 +156,19 @@ impl EventHistory {
     ) -> Result<TaskId, Diverged> {
         let latest = self.timers.latest_start;
         let latest_ns = latest.unwrap_or_default().as_nanos() as i64;
+        let is_as_long = self.timers.latest_duration == duration;
         let start = match self.replay()? {
-            Some(Marker::TimerStart(change_ns)) => {
+            Some(Marker::TimerStart { change_ns, duration: recorded }) if recorded == duration => {
                 Duration::from_nanos(latest_ns.wrapping_add(change_ns) as u64)
             }
-            Some(Marker::Unchanged(_)) => latest.ok_or(Diverged)?,
+            Some(Marker::Unchanged(_)) if is_as_long => latest.ok_or(Diverged)?,
             Some(_) => return Err(Diverged),
             None => {
                 let start = self.timers.start_for(shard_clock);
-                match latest == Some(start) {
+                let change_ns = start.as_nanos() as i64 - latest_ns;
+                match latest == Some(start) && is_as_long {
                     true => self.record_unchanged(),
-                    false => self.record(Marker::TimerStart(start.as_nanos() as i64 - latest_ns)),
+                    false => self.record(Marker::TimerStart { change_ns, duration }),
                 }
                 self.unsent_since.get_or_insert_with(Instant::now);
                 start

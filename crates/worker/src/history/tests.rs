@@ -152,6 +152,18 @@ async fn a_million_timers_in_a_second_take_little_history_and_are_replayed_exact
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replay_that_asks_for_a_timer_of_another_length_has_diverged() {
+    let mut log = Log::new();
+    let mut first = log.attempt(0, 0);
+    (0..2).for_each(|_| _ = first.start_timer(9 * SECOND, SECOND).unwrap());
+    log.record(&mut first);
+    assert_eq!(log.attempt(5, 5).start_timer(SECOND, 5 * SECOND), Err(Diverged));
+    let mut second = log.attempt(5, 5);
+    second.start_timer(9 * SECOND, 5 * SECOND).unwrap();
+    assert_eq!(second.start_timer(SECOND, 5 * SECOND), Err(Diverged));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_history_of_format_13_whose_timer_was_a_command_has_diverged() {
     let mut log = Log::new();
     log.command(&mut log.attempt(0, 0), *COMMAND);

@@ -31,6 +31,7 @@ pub(super) struct Timers {
     started_count: u64,
     /// When the latest began, by the shard's clock.
     pub(super) latest_start: Option<Duration>,
+    pub(super) latest_duration: Duration,
 }
 
 impl Timers {
@@ -54,7 +55,7 @@ impl Timers {
         duration: Duration,
     ) -> TaskId {
         self.started_count += 1;
-        self.latest_start = Some(start);
+        (self.latest_start, self.latest_duration) = (Some(start), duration);
         let (id, deadline) = (of.timer(self.started_count), start.saturating_add(duration));
         let timer = Timer { id, deadline, least_reading: reading.saturating_add(duration) };
         self.running.insert((deadline, self.started_count), timer);
