@@ -18,4 +18,4 @@ The other 20% was assumed to take a period's writes. Here one period had already
 
 **Still open.** The first burst onto disks that are nearly full of evictable results makes writes wait until the next collection.
 
-**Test.** `eviction_leaves_room_for_a_burst_like_the_last`. The scenario is unchanged.
+**Test.** `eviction_leaves_room_for_a_burst_like_the_last`. The scenario is unchanged. `inner_results_are_kept_while_there_is_room_and_then_the_oldest_go_first` filled 35% of a disk in one period, and now gets to the same 75% in four steps.

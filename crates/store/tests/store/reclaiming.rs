@@ -102,7 +102,8 @@ async fn inner_results_are_kept_while_there_is_room_and_then_the_oldest_go_first
     let output = rig.result(0, &data(0, MIB)).await;
     rig.ledger.live.lock().push(output.clone());
     let mut inner = vec![output];
-    for seeds in [1..8, 8..15] {
+    // Each step is a fifth of the disk at most. After a larger burst, the collector would leave more room.
+    for seeds in [1..4, 4..8, 8..11, 11..15] {
         for seed in seeds {
             inner.push(rig.result(0, &data(seed, MIB)).await);
             *rig.ledger.spare.lock() = inner.clone();
