@@ -35,6 +35,7 @@ So a project with a `config.h` gets almost nothing from the farm until it commit
 ## Decisions within the rule
 
 - **`**` must not send what was made from a private file.** Taken literally, it would upload the object that an ignored header was compiled into, and `.kilnignore` would protect nothing. So the outputs of compiles, of `--local` steps and of steps that name a private file still need a replay, as does all that is made from them. A script that reads a key without naming it is beyond this.
+- **The doubt spreads through files, not through the graph's edges.** The first rule followed declared inputs once, as the build began, and leaked in [seven ways](bugs/upload-all-sends-what-was-made-from-a-secret.md). To follow order-only edges too would withhold every generated header of a CMake target that links a library. To read depfiles would come too late for a first build, so any step with one is doubtful. Only a word that is a file passes the doubt on, since all scripts share words such as `cd`. The counts above are from before this change.
 - **The closing message reads depfiles.** A compile on the farm stops at the first header that it lacks, so that alone would name only one file for each build. The message adds what the depfiles of the held steps name, once they have run here.
 - **It never offers what a script's replay missed.** OpenTTD's version script looked at `~/.gitconfig`. The script's output is offered instead.
 - **A line `build/` does not stop a build.** Nothing in that folder is uploaded, but what the farm made there is still used.

@@ -454,8 +454,12 @@ impl View {
             Some(Node::Folder(_)) => fs::symlink_metadata(place).is_ok_and(|it| it.is_dir()),
             Some(Node::Text(_)) => false,
             None if letter == MISSING => is_missing(place),
-            // Only `--image` can have put it there.
-            None => self.territory.is_given,
+            // Only `--image` can have put it there, and that must not stand in for a file of the user's.
+            None => {
+                self.territory.is_given
+                    && !self.territory.is_projects(place)
+                    && !fs::metadata(place).is_ok_and(|it| it.is_file())
+            }
         };
         if !is_same {
             differences.push(Difference { place: place.into(), is_only_listed: false });

@@ -33,6 +33,11 @@ impl Ccache {
         let words = line.split(|it: char| it.is_whitespace() || "\"';&|()".contains(it));
         let mut words = words.filter(|it| !it.is_empty() && !it.starts_with('-'));
         let program = words.find_map(|it| self.program(it, build_folder))?;
+        if let Some((name, _)) = words.next().and_then(|it| it.split_once('=')) {
+            return Some(format!(
+                "it gives ccache the setting {name}, which may change its output"
+            ));
+        }
         let names = line.split("CCACHE_").skip(1).filter_map(|it| Some(it.split_once('=')?.0));
         if let Some(name) = names.into_iter().find(|it| !has(HARMLESS_VARIABLES, it)) {
             return Some(format!("it gives ccache CCACHE_{name}, which may change its output"));

@@ -47,6 +47,11 @@ impl Territory {
         Self { is_given, own: own.filter(|it| *it != "/").map(String::from).collect(), homes }
     }
 
+    /// Whether `place` is in the project's folders, of which an image may have an old copy.
+    pub fn is_projects(&self, place: &str) -> bool {
+        self.homes.iter().any(|it| it != "/" && is_within(place, it))
+    }
+
     pub fn is_images(&self, place: &str) -> bool {
         let top = place[1..].split('/').next().unwrap_or_default();
         (is_systems(place) || self.is_given && paths::has(ALSO_GIVEN, top))

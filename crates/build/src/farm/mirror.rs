@@ -25,7 +25,11 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{image::is_systems, paths, remembered::SentFile};
+use super::{
+    image::{Territory, is_systems},
+    paths,
+    remembered::SentFile,
+};
 
 const PAGE_LEN: usize = 1024;
 /// Twice the kernel's longest tick, and the tick of file systems that keep whole seconds.
@@ -189,9 +193,14 @@ impl Mirror {
         folders.map(|it| paths::join("/", it.0))
     }
 
-    /// Stores it, on top of `image` if there is one.
-    pub async fn store(&self, client: &Client, image: Option<&Object>) -> Result<Object, Error> {
-        match self.try_to_store(client, image).await {
+    /// Stores it, on top of `image` if there is one. The project's folders hide the image's.
+    pub async fn store(
+        &self,
+        client: &Client,
+        image: Option<&Object>,
+        territory: &Territory,
+    ) -> Result<Object, Error> {
+        match self.try_to_store(client, image, territory).await {
             Ok(root) => return Ok(root),
             // The farm may have lost something that it had, and the files are all still here.
             Err(_) => self.walk(|_, node| match node {
@@ -200,17 +209,22 @@ impl Mirror {
                 Node::Symlink { .. } | Node::Text(_) => {}
             }),
         }
-        self.try_to_store(client, image).await
+        self.try_to_store(client, image, territory).await
     }
 
-    async fn try_to_store(&self, client: &Client, image: Option<&Object>) -> Result<Object, Error> {
+    async fn try_to_store(
+        &self,
+        client: &Client,
+        image: Option<&Object>,
+        territory: &Territory,
+    ) -> Result<Object, Error> {
         if let (Node::Folder(root), None) = (&self.0, image)
             && let Some(object) = root.stored.lock().clone()
         {
             return Ok(object);
         }
         let mut upload = Upload::default();
-        upload.add(client, "/".into(), &self.0, image.cloned()).await?;
+        upload.add(client, territory, "/".into(), &self.0, image.cloned()).await?;
         let store = client.store().labelled(LABEL);
         let pieces = upload.pieces.into_iter().map(Ok);
         let (root, links) = store.upload(pieces, store.patience(), |_| ()).await?;
@@ -259,6 +273,7 @@ impl Upload {
     fn add<'a>(
         &'a mut self,
         client: &'a Client,
+        territory: &'a Territory,
         place: String,
         node: &'a Node,
         below: Option<Object>,
@@ -288,6 +303,7 @@ impl Upload {
                     self.cells.push(stored.clone());
                 }
                 Node::Folder(folder) => {
+                    let below = below.filter(|_| !territory.is_projects(&place));
                     // What is merged with the image is not remembered, since the image may change.
                     let cell =
                         if below.is_some() { Stored::default() } else { folder.stored.clone() };
@@ -314,7 +330,8 @@ impl Upload {
                                 continue;
                             }
                         };
-                        self.add(client, paths::join(&place, &name), node, below).await?;
+                        self.add(client, territory, paths::join(&place, &name), node, below)
+                            .await?;
                     }
                     self.pieces.push(Piece::EndFolder);
                     self.cells.push(cell);

@@ -202,9 +202,11 @@ impl Session {
                 false => Ok(None),
             }
         };
-        let root = view
-            .mirror
-            .store(&self.client, self.image.as_ref().filter(|_| view.territory.is_given));
+        let root = view.mirror.store(
+            &self.client,
+            self.image.as_ref().filter(|_| view.territory.is_given),
+            &view.territory,
+        );
         let stored = tokio::try_join!(root, tables, kiln_driver::store_plan(&self.client, plan));
         let (root, tables, plan) = stored.map_err(|error| format!("the upload failed: {error}"))?;
         self.job.start(plan, Inputs { root, tables }).await.map_err(|it| it.to_string())

@@ -299,7 +299,13 @@ impl NinjaArgs {
             never_reuses: self.no_cache,
             image: self.image.clone(),
             dirs: dirs.collect::<Result<_>>()?,
-            uploads: self.uploads.clone(),
+            // An option replaces the variable, but must not send what that holds back.
+            uploads: self
+                .uploads
+                .iter()
+                .cloned()
+                .chain(std::env::var("KILN_NINJA_UPLOAD").ok().filter(|it| it.starts_with('!')))
+                .collect(),
             variables: self.variables.clone(),
             drops_variables: self.drop_env,
             mapping: self.map_path.as_deref().map(mapping).transpose()?,

@@ -8,6 +8,7 @@
 //! Any other file is *unvouched*. What wrote it may have read any key, and nothing can see what it has read.
 
 mod checkout;
+mod doubts;
 mod rules;
 mod uploads;
 
@@ -18,11 +19,14 @@ use kiln_files::ModeTable;
 use kiln_ninja::EdgeId;
 use rustix::fs::FileType;
 
-use self::rules::{OTHERS_MAY_READ, Verdict};
 pub use self::{
     checkout::Checkouts,
     rules::Rules,
     uploads::{EVERYTHING, Uploads},
+};
+use self::{
+    doubts::Doubts,
+    rules::{OTHERS_MAY_READ, Verdict},
 };
 use super::{
     image::{TIME_ZONE, Territory},
@@ -47,8 +51,8 @@ pub struct Privacy {
     pub rules: Rules,
     pub checkouts: Checkouts,
     uploads: Arc<Uploads>,
-    /// The steps whose outputs `--upload '**'` does not cover. See [`Uploads::doubtful_steps`].
-    doubtful: ahash::AHashSet<EdgeId>,
+    /// `None` without `--upload '**'`.
+    doubts: Option<Doubts>,
     territory: Territory,
     build_folder: String,
     /// The step that makes each place.
@@ -66,10 +70,9 @@ impl Privacy {
         uploads: Arc<Uploads>,
         territory: Territory,
     ) -> Self {
-        let mut rules = Rules::new(options, project, &territory);
         let mut privacy = Self {
-            doubtful: uploads.doubtful_steps(project, &mut rules),
-            rules,
+            doubts: None,
+            rules: Rules::new(options, project, &territory),
             checkouts: Checkouts::default(),
             uploads,
             territory,
@@ -81,6 +84,9 @@ impl Privacy {
             proven: Proven::load(&project.folder),
         };
         project.steps().for_each(|it| privacy.note_outputs(it));
+        let Self { uploads, territory, rules, .. } = &mut privacy;
+        privacy.doubts =
+            uploads.has_everything.then(|| Doubts::new(project, &uploads.kept, territory, rules));
         privacy
     }
 
@@ -89,6 +95,9 @@ impl Privacy {
         // The step that writes the build file is never replayed.
         if !(step.command.generator && step.outputs().any(|it| it == self.build_file)) {
             self.producers.extend(step.outputs().map(|it| (self.resolver.place(it), step.id)));
+        }
+        if let Some(doubts) = &mut self.doubts {
+            doubts.review(step.id, &mut self.rules);
         }
     }
 
@@ -115,6 +124,9 @@ impl Privacy {
             Verdict::OnlyFromFarm(why) if !is_output => Err(Withheld::Private(why)),
             _ if !has_bytes => Ok(()),
             Verdict::Open if self.is_released(place) => Ok(()),
+            _ if !is_output && self.uploads.verdict(place) == Some(false) => {
+                Err(Withheld::Private(format!("--upload excludes {place}").into()))
+            }
             Verdict::Open if !is_output && self.is_source(place) => Ok(()),
             _ => Err(Withheld::Unvouched),
         }
@@ -131,8 +143,7 @@ impl Privacy {
         };
         self.uploads.verdict(place).unwrap_or_else(|| {
             self.rules.requested.iter().any(is_requested)
-                || self.uploads.has_everything
-                    && !maker.is_some_and(|it| self.doubtful.contains(&it))
+                || self.doubts.as_ref().is_some_and(|it| !it.cover(place, maker))
         })
     }
 

@@ -150,6 +150,14 @@ fn a_compile_stays_with_a_ccache_that_would_change_it() {
     remove(&site, "build/a.o");
     let (counts, said) = build(&site, &[("CCACHE_BASEDIR", "/")], &[]);
     assert!(counts == [0, 0, 0] && said.contains("base_dir"), "{said}");
+    // `env` stands in for a ccache that takes settings as arguments.
+    run(
+        &site,
+        "sed -i 's/execvp(a.1., a + 1)/execvp(\"env\", (a[0] = \"env\", a))/' src/a.c; cc src/a.c -o ccache",
+    );
+    run(&site, "sed -i 's/ccache cc/ccache base_dir=. cc/' build/build.ninja");
+    let (counts, said) = build(&site, &[], &[]);
+    assert!(counts == [0, 0, 0] && said.contains("the setting base_dir"), "{said}");
 }
 
 #[test]

@@ -150,6 +150,53 @@ fn uploading_everything_sends_what_a_script_made_but_nothing_made_from_a_private
 }
 
 #[test]
+fn uploading_everything_leaves_out_all_that_a_doubtful_step_may_have_written() {
+    let all =
+        ["fetched.h", "loose.h", "later.h", "deps.h", "wrapped.h", "a.i", "plain.h", "config.h"];
+    let site = site_with(&[]);
+    all.iter().for_each(|it| site.write(&format!("build/{it}"), KEY));
+    site.write("api.key", KEY);
+    site.describe(
+        "build a.o: do ../src/a.c\n  line = cc -I. -c ../src/a.c\n\
+        build new.key: do\n  line = sh fetch\n\
+        build fetched.h: do new.key\n  line = sh gen\n\
+        build target: do\n  line = sh gen ../api.key loose.h\n\
+        build later.h: do || target\n  line = sh gen loose.h\n\
+        build deps.h: do\n  line = sh gen\n  depfile = deps.d\n\
+        build wrapped.h: do\n  line = ./wrap cc -c ../src/a.c\n\
+        build plain.h: do || a.o\n  line = sh gen config.h",
+    );
+    assert_eq!(listed(&site, &["--upload=**", "a.o"], &all), ["plain.h", "config.h"]);
+}
+
+#[test]
+fn an_exclusion_holds_for_a_tracked_file_and_beside_another_option() {
+    let site = site_with(&[]);
+    site.write("src/key.h", KEY);
+    let all = ["a.c", "key.h"];
+    assert_eq!(listed(&site, &[], &all), all);
+    assert_eq!(listed(&site, &["--upload=!key.h"], &all), ["a.c"]);
+    let list = "unset KILN_NINJA_IMAGE; KILN_NINJA_UPLOAD='!key.h' \"$0\" ninja -C build --list-files '--upload=*.h'";
+    let said = site.run("sh", &["-c", list, env!("CARGO_BIN_EXE_kiln")]).1;
+    assert!(said.contains("/a.c\n") && !said.contains("/key.h\n"), "{said}");
+}
+
+#[test]
+fn an_images_copy_of_the_project_is_never_read() {
+    let mut site = site();
+    let image = site.cluster.path("image");
+    for name in ["common/x.h", "common/gone.h"] {
+        site.cluster.write(&format!("{image}{}", site.path(name)), "old");
+    }
+    site.image = site.cluster.put(&image);
+    site.write("src/a.c", "cat ../common/x.h >$1; ! [ -e ../common/gone.h ]");
+    site.write("common/x.h", "new");
+    site.describe(&format!("{RULES}build a.o: cc ../src/a.c"));
+    assert_eq!(build(&site, &[]), [1, 0, 0]);
+    assert_eq!(site.read("build/a.o"), "new");
+}
+
+#[test]
 fn a_compile_for_an_image_gets_the_projects_files_wherever_it_is_built() {
     let folder = tempfile::tempdir_in("/var/tmp").unwrap();
     let site = Site { project: format!("{}/project", folder.path().display()), ..site() };
