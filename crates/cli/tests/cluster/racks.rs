@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use rustix::process::Signal;
+
 use crate::harness::{Cluster, noise, text, wait_until, words};
 
 /// The nodes that have a replica of each shard.
@@ -106,6 +108,28 @@ fn name_second_rack(cluster: &Cluster) {
     let config = cluster.node("n3").config;
     let text = std::fs::read_to_string(&config).unwrap();
     std::fs::write(config, text.replace(r#"rack = "r1""#, r#"rack = "r2""#)).unwrap();
+}
+
+#[test]
+fn a_farm_that_a_workers_rack_has_stopped_goes_on_once_that_is_put_right() {
+    let cluster = Cluster::start_with("--nodes 4 --slots 1 --set rack=r1 --replicas-on n0,n1,n2");
+    let config = cluster.node("n3").config;
+    let right = std::fs::read_to_string(&config).unwrap();
+    let start_worker = || cluster.kiln(&["node", "--config", config.to_str().unwrap()]);
+    cluster.kill("n3");
+    std::fs::write(&config, right.replace(r#"rack = "r1""#, r#"rack = "r2""#)).unwrap();
+    let mut worker = start_worker();
+    wait_until("the shards say how to get out", || {
+        let mut status = cluster.kiln(&words("status --timeout 2s"));
+        status.finish();
+        status.stdout().contains("A node that has joined cannot become transient")
+    });
+    worker.signal(Signal::KILL);
+    worker.finish();
+
+    std::fs::write(&config, right).unwrap();
+    let _worker = start_worker();
+    assert_eq!(cluster.get(&cluster.result("write_pattern 100000")).len(), 100_000);
 }
 
 #[test]

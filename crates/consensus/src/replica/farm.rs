@@ -22,6 +22,8 @@ use crate::{
 pub(super) struct Farm {
     /// Each node and its rack, whether it is up or not.
     nodes: BTreeMap<NodeId, (RaftMember, Option<String>)>,
+    /// The nodes whose joins have been proposed and have yet to commit.
+    joining: Vec<NodeInfo>,
     /// The nodes that are in service, and may be given a replica.
     pub hosts: Vec<RaftMember>,
     /// The nodes that are being drained.
@@ -37,8 +39,8 @@ pub(super) struct Farm {
 
 impl Farm {
     pub fn new(config: ConsensusConfig) -> Self {
-        let (nodes, hosts, leaving, given_up, domain) = Default::default();
-        Self { nodes, hosts, leaving, given_up, is_described: false, domain, config }
+        let (nodes, joining, hosts, leaving, given_up, domain) = Default::default();
+        Self { nodes, joining, hosts, leaving, given_up, is_described: false, domain, config }
     }
 
     pub fn describe<'a>(
@@ -62,7 +64,22 @@ impl Farm {
         self.learn([]);
     }
 
+    pub fn expect(&mut self, joining: Vec<NodeInfo>) {
+        self.joining = joining;
+    }
+
+    /// If no choice of voters could end a breach, the join that mends the layout would wait for ever.
+    /// So only then, a known node is taken to be where its pending join says.
     fn learn<'a>(&mut self, nodes: impl IntoIterator<Item = &'a NodeInfo>) {
+        self.enter(nodes);
+        let known = self.joining.iter().filter(|it| self.nodes.contains_key(&it.node.id));
+        let known = Vec::from_iter(known.cloned());
+        if !known.is_empty() && matches!(self.flaw(), Some(LayoutFlaw::Replicas(_))) {
+            self.enter(&known);
+        }
+    }
+
+    fn enter<'a>(&mut self, nodes: impl IntoIterator<Item = &'a NodeInfo>) {
         self.nodes.extend(nodes.into_iter().map(|it| (it.node.id, (it.into(), it.rack.clone()))));
         self.put_machines_in_one_rack();
         self.domain = Durability::of(self.counted().map(|it| it.1)).domain();

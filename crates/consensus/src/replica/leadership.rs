@@ -135,6 +135,12 @@ impl<C> Leadership<C> {
         self.leader.farm.send_modify(|farm| farm.describe(nodes, given_up));
     }
 
+    /// Names the steady nodes whose joins have yet to commit, oldest first, for the next
+    /// [`describe_farm`](Self::describe_farm). Each call replaces the last.
+    pub fn expect_joins(&self, joining: Vec<NodeInfo>) {
+        self.leader.farm.send_modify(|farm| farm.expect(joining));
+    }
+
     /// Names the nodes that are up, from which to replace a replica whose node stays silent. Each
     /// call replaces the last. A few on each machine are enough.
     pub fn offer_hosts(&self, live: Vec<NodeInfo>) {

@@ -29,6 +29,10 @@ const WINDOW_BATCHES: usize = 64;
 const SMALL_WINDOW_BATCHES: usize = 2;
 const LARGE_BATCH_BYTES: usize = 32 << 10;
 
+/// A shard that commits nothing commits no drain either.
+const TO_TAKE_OUT: &str = "A node that has joined cannot become transient: to take it out, stop it, \
+    run `kiln cluster force-recover` with the nodes that stay, and then `kiln cluster remove` it";
+
 type Written = OneshotReceiverOf<Types, ClientWriteResult<Types>>;
 
 pub(super) async fn run<C: LogCommand>(
@@ -88,7 +92,7 @@ async fn until_term(running: &RunningReplica, wanted: impl Fn(Option<u64>) -> bo
 async fn report_majority_holder(leader: &LeaderState) -> Infallible {
     loop {
         let explain = |holder| match leader.farm.borrow().flaw() {
-            Some(flaw) => format!("{holder}: {flaw}"),
+            Some(flaw) => format!("{holder}: {flaw}. {TO_TAKE_OUT}"),
             None => holder,
         };
         *leader.running.majority_holder.lock() = leader.majority_holder().map(explain);

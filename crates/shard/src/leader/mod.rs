@@ -378,6 +378,8 @@ impl Leader {
     /// Tells consensus which nodes may host replicas, and tells each node where to keep second copies.
     fn spread_roster(&mut self, state: &ShardState) {
         let members = || state.ledger.roster().members();
+        let joining = self.proposals.pending_joins().filter(|it| !it.is_transient);
+        self.io.leadership.expect_joins(joining.cloned().collect());
         describe_farm(&self.io.leadership, state);
         let mut up = Vec::from_iter(members().filter(|it| it.is_in_service()).map(|it| &it.info));
         up.retain(|info| !self.is_undialable(info.node));

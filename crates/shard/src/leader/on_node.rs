@@ -77,7 +77,8 @@ impl Leader {
         }
         // The join that is on its way may follow a move, which neither the roster nor `moved` shows yet.
         if is_new && self.proposals.joining(node.id).is_some() {
-            return;
+            self.has_roster_changed = true;
+            return self.proposals.defer_join(hello.info);
         }
         if hello.folder.move_count > 0 && hello.folder != moved {
             let change = StateChange::Moved(node.id, hello.folder);
@@ -89,6 +90,10 @@ impl Leader {
             // been replaced. A quorum can confirm that without a write.
             return self.leases.confirm_for(Return { hello, orders, reply });
         }
+        // A join that mends the layout cannot commit until consensus has heard of it.
+        self.has_roster_changed |= state.ledger.roster().member(node.id).is_some_and(|known| {
+            known.info.rack != hello.info.rack || known.info.machine != hello.info.machine
+        });
         let mut commands = vec![LedgerCommand::Join(hello.info.clone())];
         // A restart counts against a node only if one leader saw the node both before and after it.
         // Otherwise the leader went down too, as in a power cut, which says nothing about the node.

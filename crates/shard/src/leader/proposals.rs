@@ -16,7 +16,7 @@ use kiln_protocol::{
     events::{Action, AttemptEvent},
     session::{Hello, SessionId, too_large_to_log},
 };
-use kiln_types::{AttemptId, HoldEpoch, Incarnation, JobId, NodeId, NodeRef, TaskId};
+use kiln_types::{AttemptId, HoldEpoch, Incarnation, JobId, NodeId, NodeInfo, NodeRef, TaskId};
 use tokio::time::Instant;
 
 use super::{SubmitReply, message::ReplySender, sessions::Orders};
@@ -91,6 +91,8 @@ pub(super) struct Proposals {
     pending: VecDeque<(AfterCommit, Option<Reservation>)>,
     /// For each node with a join among those, how many it has, and the incarnation in the latest.
     joins: BTreeMap<NodeId, (usize, Incarnation)>,
+    /// What a later incarnation of such a node said, whose hello was dropped for the time being.
+    deferred_joins: BTreeMap<NodeId, NodeInfo>,
     /// The only pending proposal, if it is being held back until this task has been looked up.
     held: Option<(TaskId, ShardEntry)>,
     /// This leader has proposed to close the epochs before this one.
@@ -113,6 +115,7 @@ impl Proposals {
             latest_reading,
             pending,
             joins: BTreeMap::new(),
+            deferred_joins: BTreeMap::new(),
             held,
             oldest_open_epoch,
         }
@@ -229,7 +232,7 @@ impl Proposals {
             && let Entry::Occupied(mut joins) = self.joins.entry(hello.info.node.id)
         {
             match joins.get().0 {
-                1 => _ = joins.remove(),
+                1 => _ = self.deferred_joins.remove(&joins.remove_entry().0),
                 _ => joins.get_mut().0 -= 1,
             }
         }
@@ -244,6 +247,20 @@ impl Proposals {
     /// The nodes whose hello waits for their join to commit.
     pub(super) fn unwelcomed_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.joins.keys().copied()
+    }
+
+    /// What those nodes said of themselves, oldest first.
+    pub(super) fn pending_joins(&self) -> impl Iterator<Item = &NodeInfo> {
+        let proposed = self.pending.iter().filter_map(|(then, _)| match then {
+            AfterCommit::Welcome { hello, .. } => Some(&hello.info),
+            _ => None,
+        });
+        proposed.chain(self.deferred_joins.values())
+    }
+
+    /// Notes a join that can be proposed only once its node's earlier one has committed.
+    pub(super) fn defer_join(&mut self, info: NodeInfo) {
+        self.deferred_joins.insert(info.node.id, info);
     }
 
     fn enter(&mut self, change: StateChange, then: AfterCommit) -> ShardEntry {
