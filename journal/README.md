@@ -851,6 +851,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [replaced-replica-ignores-a-leader-that-moved](bugs/replaced-replica-ignores-a-leader-that-moved.md) | A replica that was replaced while it was away never erased itself, if the leader had moved meanwhile |
 | [replacement-operator-cannot-renew-or-force](bugs/replacement-operator-cannot-renew-or-force.md) | After the documented recovery from a lost operator's credential, `renew` and `force-recover` failed |
 | [replica-on-full-disk-never-replaced](bugs/replica-on-full-disk-never-replaced.md) | A replica whose disk was full was never replaced |
+| [one-workers-rack-stops-the-farm-for-good](bugs/one-workers-rack-stops-the-farm-for-good.md) | One worker's rack stopped the farm, even after it was put right |
 | [replicas-on-leaves-every-shard-in-one-rack](bugs/replicas-on-leaves-every-shard-in-one-rack.md) | With `--replicas-on`, a farm of several racks lost every job and pin with one |
 | [rerun-calls-running-task-cancelled](bugs/rerun-calls-running-task-cancelled.md) | `kiln rerun` told a task that one which it had been given was cancelled, although that was still running |
 | [rest-build-script-misses-older-file](bugs/rest-build-script-misses-older-file.md) | Stale code was built if an older file replaced a watched one before any build had succeeded |
