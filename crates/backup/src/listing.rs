@@ -106,6 +106,18 @@ pub(crate) async fn job(
     Ok(Export::Whole)
 }
 
+/// How many of `jobs` their shards remember deleting. One that has expired may have lost its pin, so it
+/// does not count.
+pub(crate) async fn deleted_count(client: &Client, jobs: Vec<JobId>) -> usize {
+    let is_deleted = |job| async move {
+        let answer = client.leaders().call(&ExportJob { job, from: 0 }).await;
+        matches!(answer, Ok(Err(JobLookupError::Gone(JobGone::Deleted))))
+    };
+    let answers: Vec<_> =
+        stream::iter(jobs).map(is_deleted).buffered(CALLS_AT_ONCE).collect().await;
+    answers.into_iter().filter(|&it| it).count()
+}
+
 /// Makes the calls, some at a time, and gives their answers in order.
 pub(crate) async fn call_all<C: ShardCall>(
     client: &Client,

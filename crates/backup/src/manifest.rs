@@ -3,17 +3,24 @@
 //! These types are the backup's own, so that no change elsewhere alters them. A new field needs
 //! `#[serde(default)]`.
 
-use std::{collections::BTreeMap, fs, io, num::NonZeroU32};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    num::NonZeroU32,
+    time::Duration,
+};
 
 use kiln_net::{Principal, Role};
 use kiln_protocol::backup::Enrolment;
-use kiln_types::{FIRST_OPERATOR, Handle, JobId};
+use kiln_types::{FIRST_OPERATOR, Handle, JobId, ShardId};
 use kiln_upgrade::FORMAT_VERSION;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Missing, MissingKind, Result, Summary, folder::Folder};
 
 const MAGIC: &str = "kiln-backup";
+/// How far two readings of one pin's end may differ, since they come from different clocks.
+const CLOCK_SLACK_MS: u64 = 10 * 60 * 1000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -134,6 +141,14 @@ impl Manifest {
         folder.write(&folder.manifest(), text.as_bytes())
     }
 
+    /// The shards that have been forced since it was taken, given how often each now has been. If it does
+    /// not say how often they had been then, any forcing may have come later.
+    pub fn forced_since(&self, forcings: &[u64]) -> BTreeSet<ShardId> {
+        let earlier = self.forcings.iter().chain(std::iter::repeat(&0));
+        let shards = ShardId::all(forcings.len() as u16).zip(earlier.zip(forcings));
+        shards.filter(|(_, (then, now))| then != now).map(|it| it.0).collect()
+    }
+
     /// Counts all that it lists, but for what is `missing`.
     pub fn summary(&self, missing: Vec<Missing>) -> Summary {
         let people = self
@@ -153,6 +168,15 @@ impl Manifest {
             ..Summary::default()
         }
     }
+}
+
+/// Whether a pin that has `left_ms` ends before one that has `due_ms`. `None` is for good.
+pub(crate) fn ends_sooner(left_ms: Option<u64>, due_ms: Option<u64>) -> bool {
+    left_ms.is_some_and(|left| due_ms.is_none_or(|due| left.saturating_add(CLOCK_SLACK_MS) < due))
+}
+
+pub(crate) fn whole_ms(time: Duration) -> u64 {
+    time.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 pub(crate) fn first_line(format: u32, body: &str) -> String {
@@ -218,5 +242,26 @@ mod as_text {
         T: FromStr<Err: Display>,
     {
         String::deserialize(from)?.parse().map_err(D::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_manifest_without_counts_of_forcings_takes_each_for_a_later_one() {
+        let shards = Vec::from_iter(ShardId::all(3));
+        assert_eq!(Manifest::default().forced_since(&[0, 1, 2]), [shards[1], shards[2]].into());
+        let counted = Manifest { forcings: vec![0, 1, 1], ..Manifest::default() };
+        assert_eq!(counted.forced_since(&[0, 1, 2]), [shards[2]].into());
+    }
+
+    #[test]
+    fn a_pin_ends_sooner_only_by_more_than_the_clocks_may_differ() {
+        let day_ms = 24 * 3600 * 1000;
+        assert!(ends_sooner(Some(day_ms), None) && ends_sooner(Some(day_ms), Some(2 * day_ms)));
+        assert!(!ends_sooner(Some(day_ms), Some(day_ms + 1000)));
+        assert!(!ends_sooner(None, None) && !ends_sooner(None, Some(day_ms)));
     }
 }

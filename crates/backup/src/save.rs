@@ -5,7 +5,7 @@ use std::{
     io::ErrorKind,
     path::Path,
     sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    time::UNIX_EPOCH,
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,7 +25,7 @@ use crate::{
     fetch::fetch,
     folder::Folder,
     listing::{self, Export, identify},
-    manifest::{Manifest, PageHash, SavedJob, SavedRecord, SavedShare},
+    manifest::{Manifest, PageHash, SavedJob, SavedRecord, SavedShare, ends_sooner, whole_ms},
     record::{Page, Record},
     records::Records,
 };
@@ -141,32 +141,37 @@ async fn update(
     })
 }
 
-/// How many of the manifest's pins and jobs have gone early from a shard whose recovery has been forced
-/// since. The shard may have lost them, and then the backup has their only copy.
+/// How many of the manifest's pins and jobs have gone early, or now will, from a shard whose recovery has
+/// been forced since. The shard may have lost them, and then the backup has their only copy.
 async fn forgotten_count(
     client: &Client,
     manifest: &Manifest,
     forcings: &[u64],
     now_unix_ms: u64,
 ) -> Result<usize> {
-    let changes = ShardId::all(forcings.len() as u16).zip(manifest.forcings.iter().zip(forcings));
-    let forced = BTreeSet::from_iter(changes.filter(|(_, (then, now))| then != now).map(|it| it.0));
-    if forced.is_empty() {
+    let forced = manifest.forced_since(forcings);
+    if forced.is_empty() || (manifest.pins.is_empty() && manifest.jobs.is_empty()) {
         return Ok(0);
     }
     let (pins, jobs) = (listing::pins(client).await?.0, listing::job_pins(client).await?);
-    let pins = BTreeSet::from_iter(pins.iter().map(|it| (it.handle, &it.user)));
-    let jobs = BTreeSet::from_iter(jobs.iter().map(|it| it.job));
+    let pins = BTreeMap::from_iter(pins.iter().map(|it| ((it.handle, &it.user), it.left_ms)));
+    let jobs = BTreeMap::from_iter(jobs.iter().map(|it| (it.job, it.left.map(whole_ms))));
     let (count, age_ms) =
         (forcings.len() as u16, now_unix_ms.saturating_sub(manifest.taken_unix_ms));
-    let pins = manifest.pins.iter().filter(|it| !pins.contains(&(it.handle, &it.user)));
-    let pins = pins.map(|it| (ShardId::of(&it.handle.hash, count), it.left_ms, it.is_lost));
-    let jobs = manifest.jobs.iter().filter(|it| !jobs.contains(&it.job));
-    let jobs = jobs.map(|it| (it.job.shard(count), it.left_ms, it.record.is_none()));
-    let is_early = |&(shard, left_ms, is_lost): &(_, Option<u64>, bool)| {
-        !is_lost && forced.contains(&shard) && left_ms.is_none_or(|it| it > age_ms)
+    let is_early = |shard, saved_ms: Option<u64>, present: Option<&Option<u64>>| {
+        let due_ms = saved_ms.map(|it| it.saturating_sub(age_ms));
+        forced.contains(&shard)
+            && present.map_or(due_ms != Some(0), |&left_ms| ends_sooner(left_ms, due_ms))
     };
-    Ok(pins.chain(jobs).filter(is_early).count())
+    let pins = manifest.pins.iter().filter(|it| {
+        let shard = ShardId::of(&it.handle.hash, count);
+        !it.is_lost && is_early(shard, it.left_ms, pins.get(&(it.handle, &it.user)))
+    });
+    let jobs = manifest.jobs.iter().filter(|it| {
+        it.record.is_some() && is_early(it.job.shard(count), it.left_ms, jobs.get(&it.job))
+    });
+    let (pin_count, jobs) = (pins.count(), Vec::from_iter(jobs.map(|it| it.job)));
+    Ok(pin_count + jobs.len() - listing::deleted_count(client, jobs).await)
 }
 
 /// Marks the records that the manifest needs, and notes what is lost. Returns whether nothing is.
@@ -229,7 +234,7 @@ async fn save_jobs(
             Export::Gone => continue,
         };
         all_objects.extend(objects);
-        let left_ms = left.map(|it: Duration| it.as_millis().try_into().unwrap_or(u64::MAX));
+        let left_ms = left.map(whole_ms);
         manifest.jobs.push(SavedJob { job, user, left_ms, record, is_lost: false });
     }
     Ok(all_objects)

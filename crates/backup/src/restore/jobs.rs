@@ -22,13 +22,14 @@ use super::{
 use crate::{
     Result,
     listing::{self, Export},
+    manifest::{ends_sooner, whole_ms},
 };
 
-/// The jobs that were pinned before the restore.
-pub(super) type Pinned = BTreeSet<JobId>;
+/// The jobs that were pinned before the restore, each with the milliseconds that its pin had left.
+pub(super) type Pinned = BTreeMap<JobId, Option<u64>>;
 
 pub(super) async fn pinned(client: &Client) -> Result<Pinned> {
-    Ok(listing::job_pins(client).await?.iter().map(|it| it.job).collect())
+    Ok(listing::job_pins(client).await?.iter().map(|it| (it.job, it.left.map(whole_ms))).collect())
 }
 
 /// A job that needs a new record.
@@ -102,8 +103,9 @@ async fn plan<'a>(
     pinned: &Pinned,
 ) -> Result<Plan<'a>> {
     let (Sender { client, upload, .. }, id) = (sender, job.saved.job);
+    let is_pinned = pinned.get(&id).is_some_and(|&it| !ends_sooner(it, job.saved.left_ms));
     // No pin gets shorter, so a pin for no time leaves the one that is there as it is.
-    let pinned_ms = if pinned.contains(&id) { Some(0) } else { left_ms(job.saved.left_ms) };
+    let pinned_ms = if is_pinned { Some(0) } else { left_ms(job.saved.left_ms) };
     let pinned_for = pinned_ms.map(Duration::from_millis);
     let mut rewrite = Rewrite { job, own: None, objects: job.objects().collect(), pinned_for };
     let (mut sections, mut listed) = (Vec::new(), Vec::new());
@@ -126,7 +128,7 @@ async fn plan<'a>(
     if !rewrite.objects.is_empty() {
         return Ok(Plan::Rewrite(rewrite));
     }
-    match pinned.contains(&id) {
+    match is_pinned {
         true => Ok(Plan::Done),
         false => match client.pin_job(id, pinned_for).await {
             Err(kiln_client::Error::TooManyPins) => Ok(Plan::Refused(JobRefusal::TooManyPins)),

@@ -32,7 +32,7 @@ pub(super) async fn check(
     let pinned_jobs = super::jobs::pinned(client).await?;
     let list = async |item: &Item<'_>| match item {
         Item::Pin(pin) => Ok(pins.get(&(pin.handle, &pin.user)).map(|it| vec![it.clone()])),
-        Item::Job(job) if pinned_jobs.contains(&job.saved.job) => {
+        Item::Job(job) if pinned_jobs.contains_key(&job.saved.job) => {
             let mut objects = Vec::new();
             let export = listing::job(client, job.saved.job, |page| {
                 objects.extend(page.outputs.into_iter().chain(page.logs));

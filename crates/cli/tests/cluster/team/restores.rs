@@ -11,7 +11,7 @@ use super::{
     backup::{each, empty, files_in, is_archived},
 };
 use crate::{
-    harness::{Cluster, noise, text, wait_until},
+    harness::{Cluster, is_alive, noise, text, wait_until},
     holds::await_epochs,
     local_disk::with_mounts,
 };
@@ -194,10 +194,47 @@ fn a_backup_after_a_forced_recovery_does_not_drop_the_only_copy_of_a_pin() {
     assert!(cluster.get(&json!(handle)) == noise(50_000));
 }
 
+#[test]
+fn a_backup_after_a_forced_recovery_does_not_shorten_a_pin() {
+    let cluster = Cluster::start();
+    let operator = User::operator(&cluster);
+    let handle = cluster.put(&cluster.write("file", noise(50_000)));
+    cluster.kill("n0");
+    operator.kiln(&format!("pin {handle}")).ok();
+    operator.kiln("cluster backup -o backup").ok();
+    lose_all_but_n0(&cluster);
+    operator.kiln("cluster force-recover n0 --accept-loss n1,n2").ok();
+    cluster.up();
+    operator.kiln("cluster backup -o backup").fails("folder_in_use");
+    operator.kiln("cluster restore backup").ok();
+    operator.kiln("cluster backup -o backup").ok();
+    assert_eq!(operator.kiln("pins").ok()["pins"][0].get("left_ms"), Some(&Value::Null));
+}
+
+#[test]
+fn a_backup_after_a_forced_recovery_lets_go_of_a_job_that_was_deleted() {
+    let cluster = Cluster::start();
+    let operator = User::operator(&cluster);
+    let job = operator.run("add 1 2");
+    operator.kiln(&format!("pin {job}")).ok();
+    assert_eq!(operator.kiln("cluster backup -o backup").ok()["jobs"], 1);
+    // So nothing more is committed without `n0`.
+    cluster.kill("n2");
+    operator.kiln(&format!("unpin {job}")).ok();
+    operator.kiln(&format!("delete {job}")).ok();
+    cluster.kill("n0");
+    lose_all_but_n0(&cluster);
+    operator.kiln("cluster force-recover n0 --accept-loss n1,n2").ok();
+    cluster.up();
+    assert_eq!(operator.kiln("cluster backup -o backup").ok()["jobs"], 0);
+}
+
 /// `n1` and `n2` lose all that they have, and `n0`, which was down, runs until the cluster is next stopped.
 pub(super) fn lose_all_but_n0(cluster: &Cluster) {
     for name in ["n1", "n2"] {
-        cluster.kill(name);
+        if cluster.node(name).pid.is_some_and(is_alive) {
+            cluster.kill(name);
+        }
         fs::remove_dir_all(cluster.dir.join("nodes").join(name)).unwrap();
         super::backup::forget_lists(cluster, name);
     }
