@@ -19,6 +19,8 @@ use crate::{Error, Result, manifest::SavedName};
 
 /// Has the record's inode and time of birth, which no copy of it has.
 const MARK: &str = "name-changes.mark";
+/// Has the same, and the time of the record's last change, for as long as only Kiln has changed it.
+const SEAL: &str = "name-changes.seal";
 
 /// The file `name-changes.jsonl` in a cluster's folder. It is only ever appended to.
 pub struct NameChanges {
@@ -48,7 +50,12 @@ impl NameChanges {
     /// Adds all that `other` has, and is the original only if that was.
     pub fn inherit(&self, other: &Self) -> Result<()> {
         self.append(&other.read()?)?;
-        if other.is_copy() { self.write_mark("a copy") } else { self.mark_as_original() }
+        if other.is_whole() {
+            return self.mark_as_original();
+        }
+        self.write_note(SEAL, "")?;
+        let stamp = self.stamp().map_err(Error::at(&self.path))?;
+        self.write_note(MARK, if other.is_copy() { "a copy" } else { &stamp })
     }
 
     /// Every line about the cluster whose authority has this id.
@@ -65,10 +72,17 @@ impl NameChanges {
         }
     }
 
+    /// Whether it is sure to have every line: it was marked, and nothing but Kiln has changed it since.
+    pub fn is_whole(&self) -> bool {
+        let sealed = fs::read_to_string(self.folder.join(SEAL));
+        sealed.is_ok_and(|sealed| self.seal().is_ok_and(|it| it == sealed))
+    }
+
     /// Notes that it lacks nothing that matters, so that a later copy can be told from it.
     pub fn mark_as_original(&self) -> Result<()> {
         self.append(&[])?;
-        self.write_mark(&self.stamp().map_err(Error::at(&self.path))?)
+        self.write_note(MARK, &self.stamp().map_err(Error::at(&self.path))?)?;
+        self.renew_seal()
     }
 
     /// The same, for the folder of an earlier release, which has no mark.
@@ -82,30 +96,43 @@ impl NameChanges {
         Ok(format!("{} {}\n", file.ino(), born.unwrap_or_default().as_nanos()))
     }
 
-    /// A mark that is cut short makes it a copy, which is safe.
-    fn write_mark(&self, mark: &str) -> Result<()> {
-        let path = self.folder.join(MARK);
+    /// No program that writes a copy over the record can put this time back.
+    fn seal(&self) -> io::Result<String> {
+        let file = fs::metadata(&self.path)?;
+        Ok(format!("{}{} {}\n", self.stamp()?, file.ctime(), file.ctime_nsec()))
+    }
+
+    fn renew_seal(&self) -> Result<()> {
+        self.write_note(SEAL, &self.seal().map_err(Error::at(&self.path))?)
+    }
+
+    /// A mark or seal that is cut short matches nothing, which is safe.
+    fn write_note(&self, name: &str, text: &str) -> Result<()> {
+        let path = self.folder.join(name);
         let write = || {
             let mut file =
                 File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
-            file.write_all(mark.as_bytes())?;
+            file.write_all(text.as_bytes())?;
             file.sync_all()?;
             File::open(&self.folder)?.sync_all()
         };
         write().map_err(Error::at(&path))
     }
 
-    /// It writes once, so that commands that run at the same time do not mix their lines.
+    /// It holds a lock, so that commands that run at the same time do not break each other's seals.
     fn append(&self, changes: &[NameChange]) -> Result<()> {
         let line = |it| serde_json::to_string(it).expect("plain data always encodes") + "\n";
-        let write = || {
-            let mut file =
-                File::options().append(true).create(true).mode(0o600).open(&self.path)?;
+        let opened = File::options().append(true).create(true).mode(0o600).open(&self.path);
+        let mut file = opened.map_err(Error::at(&self.path))?;
+        file.lock().map_err(Error::at(&self.path))?;
+        let was_whole = self.is_whole();
+        let mut write = || {
             file.write_all(String::from_iter(changes.iter().map(line)).as_bytes())?;
             file.sync_all()?;
             File::open(&self.folder)?.sync_all()
         };
-        write().map_err(Error::at(&self.path))
+        write().map_err(Error::at(&self.path))?;
+        if was_whole { self.renew_seal() } else { Ok(()) }
     }
 
     /// A damaged line may have been a revocation, so it is not skipped.
@@ -168,6 +195,29 @@ mod tests {
         );
         fs::remove_file(&original.path).unwrap();
         assert!(original.is_copy());
+    }
+
+    #[test]
+    fn a_record_that_is_unmarked_or_was_written_over_is_not_whole_and_nor_is_its_heir() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [record, heir] = folders.each_ref().map(|it| NameChanges::of(it.path()));
+        let is_whole = || {
+            heir.inherit(&record).unwrap();
+            [record.is_whole(), heir.is_whole()]
+        };
+        record.add(7, [person("ada", 0, Some(Role::User))]).unwrap();
+        assert_eq!(is_whole(), [false; 2]);
+        record.mark_if_unmarked().unwrap();
+        let paths = [MARK, SEAL, "name-changes.jsonl"].map(|it| record.folder.join(it));
+        let copies = paths.each_ref().map(|it| fs::read(it).unwrap());
+        // A file's times move in steps of up to 10 ms.
+        std::thread::sleep(std::time::Duration::from_millis(30));
+        record.add(7, [person("ada", 1, None)]).unwrap();
+        assert_eq!(is_whole(), [true; 2]);
+        paths.iter().zip(copies).for_each(|(path, copy)| fs::write(path, copy).unwrap());
+        record.add(7, [person("bob", 1, None)]).unwrap();
+        record.mark_if_unmarked().unwrap();
+        assert_eq!(is_whole(), [false; 2]);
     }
 
     #[test]

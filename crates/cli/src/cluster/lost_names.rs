@@ -151,8 +151,8 @@ impl<'a> LostNames<'a> {
 
     /// Why a revocation may have been made that the folder lacks.
     fn doubt(&self, known: &Names, names: &Names) -> Result<Option<String>> {
-        if self.changes.is_copy() || !self.folder.path().join(AUTHORITY_FILE).exists() {
-            return Ok(Some("this folder is not the one that the cluster was planned in".into()));
+        if !self.changes.is_whole() || !self.folder.path().join(AUTHORITY_FILE).exists() {
+            return Ok(Some("this folder may be a copy of the cluster's own".into()));
         }
         // An operator who was revoked from here may have revoked others just before. If the cluster still
         // knows of the one revocation, it knows of those too.
