@@ -258,6 +258,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [audit-misses-repeated-unpin](bugs/audit-misses-repeated-unpin.md) | An operator ended a user's pin three times, and the audit log recorded it once |
 | [authority-cannot-make-an-operator](bugs/authority-cannot-make-an-operator.md) | Once the last operator's credential was revoked or lost, the authority's key could not make another |
 | [backup-deletes-what-a-forced-recovery-lost](bugs/backup-deletes-what-a-forced-recovery-lost.md) | A nightly backup deleted the only copy of what a forced recovery had lost |
+| [backup-shortens-a-pin-after-a-forcing](bugs/backup-shortens-a-pin-after-a-forcing.md) | A backup after a forced recovery replaced a pin for good with a day's pin |
 | [blob-in-json-like-enum-still-becomes-a-map](bugs/blob-in-json-like-enum-still-becomes-a-map.md) | A blob in a JSON-like untagged enum still silently becomes a map |
 | [blob-in-tagged-enum-becomes-another-blob](bugs/blob-in-tagged-enum-becomes-another-blob.md) | A `Blob` in a newtype variant of an enum with a `tag` reached the other task as a different blob |
 | [blob-in-untagged-enum-becomes-another-variant](bugs/blob-in-untagged-enum-becomes-another-variant.md) | Between tasks, a `Blob` in an untagged enum can arrive as an earlier variant |
@@ -375,6 +376,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [default-of-sixteen-shards-is-unstable](bugs/default-of-sixteen-shards-is-unstable.md) | A farm of thousands of nodes got 16 shards by default, which kept changing leaders |
 | [deleted-clusters-nodes-overwrite-the-next](bugs/deleted-clusters-nodes-overwrite-the-next.md) | A deleted cluster's nodes overwrote the next one's ledger |
 | [deleted-job-defeats-reuse](bugs/deleted-job-defeats-reuse.md) | A result was not reused if its job was deleted just after it ended |
+| [deleted-job-fails-backups-after-a-forcing](bugs/deleted-job-fails-backups-after-a-forcing.md) | After a forced recovery, one deleted job failed every later backup (*partly*) |
 | [depfile-that-names-a-phony](bugs/depfile-that-names-a-phony.md) | A depfile that named a phony output made its step stale for ever |
 | [dir-option-uploads-its-kilnignored-neighbours](bugs/dir-option-uploads-its-kilnignored-neighbours.md) | `--dir` uploaded its ignored neighbours |
 | [diskless-holders-are-never-repaired](bugs/diskless-holders-are-never-repaired.md) | Packs whose holders had all been given `disk_bytes = 0` were never copied |
@@ -448,9 +450,11 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [finished-change-after-cut-off-undo-loses-jobs](bugs/finished-change-after-cut-off-undo-loses-jobs.md) | A new leader finished a change that a cut-off leader had undone, and one old disk then lost jobs |
 | [finished-child-runs-again-after-a-clients-cancel](bugs/finished-child-runs-again-after-a-clients-cancel.md) | A finished child that had seen only a client's cancel ran again |
 | [firewalled-nodes-quarantine-the-healthy](bugs/firewalled-nodes-quarantine-the-healthy.md) | Two nodes that only the leader could dial put every healthy node in quarantine |
+| [first-backup-drops-what-a-forcing-lost](bugs/first-backup-drops-what-a-forcing-lost.md) | The first backup after an upgrade deleted a pin that a forced recovery had lost |
 | [first-build-after-ninja-reruns-a-git-step](bugs/first-build-after-ninja-reruns-a-git-step.md) | The first build after Ninja ran `git reset` again |
 | [flattened-enum-loses-fields](bugs/flattened-enum-loses-fields.md) | A flattened enum lost fields |
 | [folder-in-two-mounts-reads-stale](bugs/folder-in-two-mounts-reads-stale.md) | A folder in two mounts gave stale bytes |
+| [folder-put-back-undoes-a-revocation](bugs/folder-put-back-undoes-a-revocation.md) | A restore from an unmarked or copied-back folder let a revoked user in (*partly*) |
 | [force-recover-by-node-key-is-not-audited](bugs/force-recover-by-node-key-is-not-audited.md) | A `force-recover` with the node's own credential never reached the audit log |
 | [force-recover-fails-beside-a-learner](bugs/force-recover-fails-beside-a-learner.md) | `force-recover` could not recover a shard from two of four if a lost voter's node had a learner |
 | [force-recover-waits-behind-invite](bugs/force-recover-waits-behind-invite.md) | `force-recover` hung behind commands that were waiting for the quorum |

@@ -24,7 +24,7 @@ If every record of a revocation is lost, what is left is the same as in a farm w
 | Have nodes hand their lists back to shard 0 by themselves | A revoked node can feed a false list to a node that has not heard of it, and that would then spread for good. |
 | **End every person's credential, unless the cluster's folder must have every revocation** | Chosen. |
 
-The folder has them all if it is not a copy and nobody else has been an operator. Every credential is made from that folder, so it knows of the other operators. A copy is told by the inode and time of birth of `name-changes.jsonl`, which a file beside it records. A folder of format 13 has no such mark until its first backup, and is taken for the original.
+The folder has them all if it is not a copy and nobody else has been an operator. Every credential is made from that folder, so it knows of the other operators. A copy is told by the inode and time of birth of `name-changes.jsonl`, which a file beside it records. A folder of format 13 has no such mark until its first backup, and was at first taken for the original. That let a revoked user in, as did a copy written over the original, so [the record is now sealed](bugs/folder-put-back-undoes-a-revocation.md).
 
 The ending is one entry, for the name `*`, in the list that nodes already merge. It reaches the nodes before the shards start. It spares a client that has the authority's key, who could make a credential anyway.
 A restore also ends the known nodes that are not in the plan, and `plan --replacing` ends the lost cluster's planned nodes.
@@ -37,6 +37,7 @@ A farm with several operators must give every user a new credential after such a
 
 - **Two folders with the same `operator.pem`.** A revocation from the copy is unknown to the original, and nothing shows that the copy exists. It survives only if a node that heard of it still has its list. The folder's record cannot tell this farm from one with no copy, so only ending every credential every time would close it.
 - **A node that another operator revoked, in commits that a forcing gives up.** It is let in unless a node that is asked knows of it. To end every node's credential would stop the farm that is being recovered.
+- **A node that was invited and revoked after the folder was copied.** A restore from the copy cannot name it, and the entry `*` covers only people. A fix needs such an entry for nodes, which spares the planned ones, in both the nodes' lists and the registry. It was not tried.
 - **A revoked node can call a node that has heard from nobody.** That node's disk is the same as if nothing had been revoked, and it must answer other nodes, or no shard could elect the leader that would tell it. So no rule on that node can keep the one out and let the others in. The case is narrower now: a node that ever heard of the revocation remembers it beside its credential, even if its data is emptied or put back.
 - **`revoke` of a node fails while a shard has no quorum.** That shard may be serving on the other side of a cut, so success would be untrue.
 - **A token and an old copy of shard 0's disk make that node's credential again.** The two halves are the invitation's key, which is all that a verifier sees, so the second credential is as good as the first. A fix must have every node and client learn each invited node's own key, as they learn revocations. It was not tried.
