@@ -106,3 +106,17 @@ Ten rows of that entry were sampled, by reading each script's summary and verdic
 
 - The test for `unmounted-disk-is-called-healthy` stops when the disk reports its failure. The script went on to the node's quarantine.
 - The test for `users-tiny-records-beat-quota` compares the charge with the store's own count of bytes. The script also checked that another user could still store a file.
+
+## A fifth review
+
+Independent testing read the changes to the simulation, the fault harness and the tests of consensus, accounts and wiped disks from f5ca8c1d to about 8981d3fa, and the adapted scripts of `kiln ninja`'s bugs.
+Nobody but their authors has read the changed tests of Python, backups, `kiln exec`, `kiln ninja` or the store.
+
+| Change | Verdict |
+|---|---|
+| `bad_disks.rs`, the harness's `seeded.rs` and `ledger.rs`, and the simulation's `settle` and `run_under_faults` | **Less strict.** They now allow a forced recovery, which is [the rule's cost](a-disk-of-any-age.md). They still forbid any loss. |
+| The simulation forces with `KnowBetter` | **Less strict.** A false warning of loss passes. Not repaired. |
+| The simulation's `is_command` | **Less strict.** It no longer compares the timers of guests that do not repeat themselves. Not repaired, though [another check caught such a bug](bugs/replayed-timer-of-another-length-fires-early.md). |
+| Three of the model's `check_breaks` use `TRUSTING` | **Less strict.** They no longer show that those rules are needed in the design that ships. Not repaired. |
+| `borrowing.rs`, and the rest | As strict or stricter. The accounts' tests admit more, under the same bound on the disks. |
+| [Fifteen adapted scripts](ninja-uploads.md) | Thirteen judge the same harm. The one about `--list-files` passes on a note that a file cannot be foreseen. The one about a tarball adds `--upload '**'`, so it no longer tests the default. |
