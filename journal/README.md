@@ -236,6 +236,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [one-outcome](one-outcome.md) | One outcome for a command, and for a build |
 | [revoked-stays-revoked](revoked-stays-revoked.md) | Revoked stays revoked |
 | [which-job-is-meant](which-job-is-meant.md) | Choosing a job with no clock |
+| [finds](finds.md) | Are the finds running dry? |
 
 ## Bugs
 
@@ -284,6 +285,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [cargo-test-leaves-mounts-in-tmp](bugs/cargo-test-leaves-mounts-in-tmp.md) | `cargo test` left copies of mounted trees in the temporary folder |
 | [carry-fails-on-a-healthy-cluster](bugs/carry-fails-on-a-healthy-cluster.md) | `carry.py` failed on a healthy cluster |
 | [carry-says-done-too-soon](bugs/carry-says-done-too-soon.md) | `carry.py` exited 0 with pins and jobs left behind |
+| [ccache-setting-in-the-command-is-dropped](bugs/ccache-setting-in-the-command-is-dropped.md) | A ccache setting in the command was dropped |
 | [ccache-settings-are-dropped-on-the-cluster](bugs/ccache-settings-are-dropped-on-the-cluster.md) | ccache's settings were dropped on the farm |
 | [change-by-another-target-is-never-noticed](bugs/change-by-another-target-is-never-noticed.md) | A change by another target was never noticed |
 | [chmod-of-a-moved-file-is-lost](bugs/chmod-of-a-moved-file-is-lost.md) | A `chmod` was lost if `kiln exec -o` was moving that file |
@@ -505,6 +507,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [header-with-a-caret-is-an-unknown-target](bugs/header-with-a-caret-is-an-unknown-target.md) | `a.h^` was an unknown target |
 | [host-name-with-ipv6-never-starts](bugs/host-name-with-ipv6-never-starts.md) | A farm that was planned with host names never started, if they also had IPv6 addresses |
 | [hung-disk-is-never-quarantined](bugs/hung-disk-is-never-quarantined.md) | A node whose disk hung was never quarantined, and its tasks hung with it |
+| [image-build-compiles-the-images-old-header](bugs/image-build-compiles-the-images-old-header.md) | `--image` compiled the image's old copy of a header |
 | [image-build-does-not-send-the-projects-sources](bugs/image-build-does-not-send-the-projects-sources.md) | Under `--image`, a deep build folder lost the project's sources |
 | [image-build-uses-your-own-compiler](bugs/image-build-uses-your-own-compiler.md) | Under `--image`, a compile used this machine's compiler |
 | [image-file-changed-through-a-mapping](bugs/image-file-changed-through-a-mapping.md) | An image kept the old bytes of a file that was changed through a mapping |
@@ -734,6 +737,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [one-unopenable-file-stops-a-restore](bugs/one-unopenable-file-stops-a-restore.md) | One file that could not be opened stopped a whole restore |
 | [one-unwritable-ledger-stops-a-restarted-shard](bugs/one-unwritable-ledger-stops-a-restarted-shard.md) | One read-only log stops a shard of three that restarts |
 | [one-users-pinned-job-stops-every-restore](bugs/one-users-pinned-job-stops-every-restore.md) | One user's pinned job stopped every restore |
+| [one-workers-rack-stops-the-farm-for-good](bugs/one-workers-rack-stops-the-farm-for-good.md) | One worker's rack stopped the farm, even after it was put right |
 | [only-job-waits-for-other-jobs-for-ever](bugs/only-job-waits-for-other-jobs-for-ever.md) | A farm's only job waited for ever for the ledger's room, once its own results had filled the disks |
 | [operator-deleting-reuse-does-not-forget](bugs/operator-deleting-reuse-does-not-forget.md) | Deleting `reuse` on every stopped node did not forget the latest results |
 | [operator-invited-node-forgets-history](bugs/operator-invited-node-forgets-history.md) | An invited node did not inherit `history`, and expired jobs by its own when it led |
@@ -854,8 +858,8 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [replaced-machine-boots-and-shuts-out-the-new](bugs/replaced-machine-boots-and-shuts-out-the-new.md) | After a replaced machine had booted once more, the node's new process was shut out for good, and said nothing |
 | [replaced-replica-ignores-a-leader-that-moved](bugs/replaced-replica-ignores-a-leader-that-moved.md) | A replica that was replaced while it was away never erased itself, if the leader had moved meanwhile |
 | [replacement-operator-cannot-renew-or-force](bugs/replacement-operator-cannot-renew-or-force.md) | After the documented recovery from a lost operator's credential, `renew` and `force-recover` failed |
+| [replayed-timer-of-another-length-fires-early](bugs/replayed-timer-of-another-length-fires-early.md) | A replayed timer of another length fired early |
 | [replica-on-full-disk-never-replaced](bugs/replica-on-full-disk-never-replaced.md) | A replica whose disk was full was never replaced |
-| [one-workers-rack-stops-the-farm-for-good](bugs/one-workers-rack-stops-the-farm-for-good.md) | One worker's rack stopped the farm, even after it was put right |
 | [replicas-on-leaves-every-shard-in-one-rack](bugs/replicas-on-leaves-every-shard-in-one-rack.md) | With `--replicas-on`, a farm of several racks lost every job and pin with one |
 | [rerun-calls-running-task-cancelled](bugs/rerun-calls-running-task-cancelled.md) | `kiln rerun` told a task that one which it had been given was cancelled, although that was still running |
 | [rest-build-script-misses-older-file](bugs/rest-build-script-misses-older-file.md) | Stale code was built if an older file replaced a watched one before any build had succeeded |
@@ -1048,6 +1052,9 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [upgrade-user-named-operator](bugs/upgrade-user-named-operator.md) | `add-user operator` made an ordinary user who owned the first operator's jobs |
 | [upgrade-waiting-client-says-no-quorum](bugs/upgrade-waiting-client-says-no-quorum.md) | A command that waited through an upgrade failed with `no_quorum` |
 | [upgrade-wipes-edits-in-unpacked-sources](bugs/upgrade-wipes-edits-in-unpacked-sources.md) | An upgrade, or a touched stamp, had sources unpacked over edits |
+| [upload-all-sends-a-wrapped-compiles-header](bugs/upload-all-sends-a-wrapped-compiles-header.md) | `--upload '**'` sent a private header inside a compile's output |
+| [upload-all-sends-what-was-made-from-a-secret](bugs/upload-all-sends-what-was-made-from-a-secret.md) | `--upload '**'` sent what a script made from a key |
+| [upload-exclusion-is-ignored](bugs/upload-exclusion-is-ignored.md) | An exclusion of `--upload` was ignored |
 | [upload-glob-also-sends-subfolders](bugs/upload-glob-also-sends-subfolders.md) | `--upload 'gen/*.h'` also sent subfolders |
 | [used-step-misses-a-changed-input](bugs/used-step-misses-a-changed-input.md) | A step missed an input that a local step had changed |
 | [user-gets-node-on-slow-link-quarantined](bugs/user-gets-node-on-slow-link-quarantined.md) | One user's large arguments can get a node on a very slow link quarantined, and others' tasks moved |

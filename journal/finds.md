@@ -8,7 +8,7 @@ Not yet. Each row is one round of independent testing since f5ca8c1d, on real pr
 | f5ca8c1d | The clients | 8 | 8 | |
 | f5ca8c1d | The operator's tools | 8 | 8 | |
 | About 3d95b7eb | The fixes to `kiln ninja` and to replacing files | 4 | 4 | 0 |
-| About 3d95b7eb | The fixes to racks, backups and revocation | 9 | KEEPING | 5 |
+| About 3d95b7eb | The fixes to racks, backups and revocation | 9 | 4, and 2 in part | 5 |
 | 299e2f6b | The fixes to Python and timers | 8 | 0 | 2 |
 
 The simulation found two more that fixes had caused: [an early timer](bugs/replayed-timer-of-another-length-fires-early.md), and a deadlock in [the check for forks](a-disk-of-any-age.md). Both are fixed.

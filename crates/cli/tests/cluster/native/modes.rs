@@ -77,7 +77,7 @@ fn after_chmod_meanwhile(first: u32, second: u32, script: &str) -> (bool, u32) {
     fs::set_permissions(&file, fs::Permissions::from_mode(first)).unwrap();
     let mut shell = farm.shell(&["-o", &farm.cluster.path("")], script);
     let mut child = shell.stdin(Stdio::piped()).spawn().unwrap();
-    let has_run = || farm.cluster.kiln(&["jobs"]).ok().to_string().contains("\"succeeded\"");
+    let has_run = || farm.cluster.kiln(&["jobs"]).ok().to_string().contains("\"failed\"");
     crate::harness::wait_until("it waits for its input", has_run);
     fs::set_permissions(&file, fs::Permissions::from_mode(second)).unwrap();
     (child.wait().unwrap().success(), fs::metadata(file).unwrap().permissions().mode() & 0o777)
