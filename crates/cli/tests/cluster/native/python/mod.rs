@@ -252,6 +252,8 @@ fn both_kinds_of_task_follow_sys_path_and_fail_if_they_miss_what_this_machine_ha
             let script = cluster.write("project/job.py", source);
             prepare(&script);
             let mut command = cluster.command(&["run", &script, "look", "--json"]);
+            // The folders above the working folder count too, so they must not depend on the checkout's place.
+            command.current_dir(cluster.path("project"));
             Running::start(command.env("QUALITY", "high").env("PYTHONPATH", &studio))
         };
         for (it, name) in [
