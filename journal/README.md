@@ -1009,6 +1009,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [test-host-misses-a-sidecar](bugs/test-host-misses-a-sidecar.md) | Python's test host took a file beside an input for absent |
 | [test-host-passes-what-a-cluster-fails](bugs/test-host-passes-what-a-cluster-fails.md) | Python's test host passed what a cluster fails |
 | [test-host-publishes-other-names](bugs/test-host-publishes-other-names.md) | `cargo test` gave a job other outputs than a cluster does |
+| [test-of-pythons-misses-depends-on-the-checkouts-place](bugs/test-of-pythons-misses-depends-on-the-checkouts-place.md) | The test of Python's misses depended on where the checkout was |
 | [timed-parents-of-two-users-evict-each-other](bugs/timed-parents-of-two-users-evict-each-other.md) | Two users' parents that waited with timers evicted each other for ever |
 | [timeout-on-a-shared-task-spins-for-ever](bugs/timeout-on-a-shared-task-spins-for-ever.md) | A timeout on clones of one task spun for ever |
 | [timer-beats-children-that-were-in-time](bugs/timer-beats-children-that-were-in-time.md) | A timer beat children that had ended in time, if their parent was away at the deadline |
