@@ -772,6 +772,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [owner-is-told-her-job-is-not-hers](bugs/owner-is-told-her-job-is-not-hers.md) | A job's owner was told that it was not hers |
 | [page-misleads](bugs/page-misleads.md) | The web page left things out in silence, and blamed the wrong jobs |
 | [panic-in-debug-information-refuses-a-module](bugs/panic-in-debug-information-refuses-a-module.md) | A panic while reading debug information would have refused a sound module |
+| [parent-hangs-after-its-arguments-waited-for-space](bugs/parent-hangs-after-its-arguments-waited-for-space.md) | A parent hangs after its child's arguments waited for disk space (open) |
 | [parent-with-a-given-task-is-failed-as-stuck](bugs/parent-with-a-given-task-is-failed-as-stuck.md) | A retry that waited for a task from its arguments had its job failed as stuck |
 | [parents-calls-not-forwarded](bugs/parents-calls-not-forwarded.md) | A parent behind a cut link never ended, since some of its calls were not forwarded |
 | [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |
