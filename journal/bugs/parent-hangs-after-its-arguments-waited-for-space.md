@@ -4,5 +4,5 @@
 
 **How it showed.** In the two runs that were traced, the root's node logged a write that waited for disk space just as the root began, and that wait cleared within 4 s. Two children that need nothing stored ran. No child with new data ever started.
 
-**Likely cause, not proved.** A child that holds its parent up for 100 ms is [reserved](../timers-are-times.md#reserved-children), and its spec seems never to follow. None of 46 runs from before that change was seen to hang.
+**Likely cause, not proved.** A child that holds its parent up for 100 ms is [reserved](../timers-are-times.md#reserved-children), and its spec seems never to follow. None of about 45 runs from before that change was seen to hang.
 The disks still fill in this scenario, so [leaving room for bursts](evictable-results-fill-the-disks.md) is not enough either.
