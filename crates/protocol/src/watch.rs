@@ -338,6 +338,8 @@ pub struct AttemptSnapshot {
     pub awaits_quota: bool,
     /// Whether it waits for other attempts to leave as much memory as an earlier one needed.
     pub awaits_memory: bool,
+    /// Whether it is ready to start, but its leader has not granted a permit lately.
+    pub awaits_permit: bool,
     /// Whether only the end of another task can wake it. A node of format 11 says so even if it has a timer.
     pub awaits_tasks: bool,
     /// Where in the log `log` begins. Later than was asked for, if the node has dropped the start.

@@ -25,7 +25,7 @@ pub struct TimeSplit {
     pub storing: Span,
     /// Running in attempts other than the last.
     pub restarts: Span,
-    /// Committing its assignment, and the messages between its node and its leader.
+    /// Committing its assignment, waiting for a permit, and the messages between its node and its leader.
     pub commits: Span,
     /// A parent's wait to be woken, by a timer or once its child's end has committed, and waiting for an equal task.
     pub other: Span,

@@ -14,6 +14,7 @@ mod log_tail;
 mod logs;
 mod misses;
 mod queries;
+mod released;
 mod selector;
 mod tasks;
 mod trace;
@@ -41,6 +42,7 @@ pub use queries::{
     JobList, ids_beginning_with, jobs, jobs_between, latest_job, one_task, page, peek, rerun,
     search,
 };
+pub use released::Released;
 pub use selector::TaskSelector;
 pub use tasks::Tasks;
 pub use trace::write_trace;

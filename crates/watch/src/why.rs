@@ -18,7 +18,7 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct WaitReason {
     /// For scripts: `slot`, `label`, `memory`, `ledger_space`, `equal_task`, `data`, `child`, `timer`,
-    /// `second_copy`, `disk_space`, `node`, `ledger` or, if it computes or has ended, `nothing`.
+    /// `second_copy`, `disk_space`, `permit`, `node`, `ledger` or, if it computes or has ended, `nothing`.
     pub waits_for: &'static str,
     /// The reason for people, as a phrase that follows the task's label.
     pub text: String,
@@ -100,6 +100,14 @@ async fn present_reason(
                 Some(Some((_, it))) if it.awaits_memory => {
                     let why = "other tasks have not left as much as it is expected to need";
                     because("memory", format!("waits for memory (on {node}): {why}"))
+                }
+                Some(Some(((_, lasted), it))) if it.awaits_permit => {
+                    let (lasted, why) =
+                        (time(lasted), "its shard's leader is slow or out of reach");
+                    because(
+                        "permit",
+                        format!("waits for a permit to start (on {node}, for {lasted}): {why}"),
+                    )
                 }
                 Some(Some(((phase, lasted), it))) => {
                     let may_join = it.awaits_tasks || task.history.status == TaskStatus::Waiting;

@@ -228,6 +228,7 @@ impl Worker {
             awaits_disk_space: false,
             awaits_quota: false,
             awaits_memory: record.is_some_and(|it| it.awaits_memory),
+            awaits_permit: state.slots.awaits_permit(attempt),
             awaits_tasks: record.is_some_and(|it| it.waits_for_tasks()),
             log_from: 0,
             log: Default::default(),

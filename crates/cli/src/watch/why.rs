@@ -4,8 +4,8 @@ use anyhow::Result;
 use kiln_client::{Client, Error};
 use kiln_types::Span;
 use kiln_watch::{
-    Misses, PathStep, Select, SlotUse, TaskView, Tasks, TimeSplit, critical_path, label, task_word,
-    time,
+    Misses, PathStep, Released, Select, SlotUse, TaskView, Tasks, TimeSplit, critical_path, label,
+    task_word, time,
 };
 use serde_json::{Value, json};
 
@@ -116,6 +116,8 @@ fn where_time_went(tasks: &Tasks, top: &TaskView, used: &SlotUse) -> (Value, Str
             "These are the longest {SHOWN_STEPS} of its {count} tasks; --json has all."
         ));
     }
+    let released = Released::of(tasks, top);
+    text.extend(released.summary().map(|it| format!("\n{it}")));
     if !used.entrypoints.is_empty() || used.unknown_slots > 0.0 {
         text.push(format!("\n{}", used.summary(split)));
     }
@@ -124,6 +126,7 @@ fn where_time_went(tasks: &Tasks, top: &TaskView, used: &SlotUse) -> (Value, Str
     }
     let json = json!({
         "critical_path": kiln_watch::json::critical_path(&steps),
+        "released": { "attempts": released.attempts, "total_ms": released.total_ms },
         "slot_use": kiln_watch::json::slot_use(used, split),
     });
     (json, text.join("\n"))

@@ -265,7 +265,7 @@ impl Attempt {
                 state.set_has_guest(self.id, true);
                 return Ok(now);
             }
-            self.release_slot(AwayReason::Fetching);
+            self.release_slot(AwayReason::Permit);
             self.unless_stopped(renewed).await?;
         }
     }

@@ -15,6 +15,8 @@ pub(super) const LEAF: u32 = u32::MAX;
 pub(crate) enum AwayReason {
     /// It waits for data and will soon be back, so it still counts towards the node's load.
     Fetching,
+    /// It waits for its leader's permit to start, and counts towards the load in the same way.
+    Permit,
     /// It waits for other tasks, or has been stopped.
     Waiting,
     /// Its guest has ended, and its result is being stored.
@@ -66,11 +68,19 @@ pub(super) enum SlotStatus {
 impl SlotStatus {
     pub(super) fn phase(self) -> Phase {
         match self {
-            Self::Away(AwayReason::Fetching) => Phase::Fetching,
+            Self::Away(AwayReason::Fetching | AwayReason::Permit) => Phase::Fetching,
             Self::Away(AwayReason::Waiting) => Phase::Waiting,
             Self::Away(AwayReason::Storing) => Phase::Storing,
             Self::Queued(_) => Phase::Queueing,
             Self::Holding => Phase::Computing,
+        }
+    }
+
+    /// Adds a time in this status to `spent`. A wait for a permit is in no phase, like all other time
+    /// that an attempt loses to its leader.
+    pub(super) fn count(self, lasted: Duration, spent: &mut Phases<Duration>) {
+        if self != Self::Away(AwayReason::Permit) {
+            spent[self.phase()] += lasted;
         }
     }
 

@@ -228,10 +228,14 @@ impl Slots {
         self.entries.get(&id).map(|entry| (entry.status.phase(), entry.since.elapsed()))
     }
 
+    pub(crate) fn awaits_permit(&self, id: AttemptId) -> bool {
+        self.entries.get(&id).is_some_and(|it| it.status == SlotStatus::Away(AwayReason::Permit))
+    }
+
     /// The time that the attempt has spent in each phase so far.
     pub(crate) fn phases(&self, id: AttemptId) -> Option<Phases> {
         let &SlotEntry { status, since, mut spent, .. } = self.entries.get(&id)?;
-        spent[status.phase()] += since.elapsed();
+        status.count(since.elapsed(), &mut spent);
         Some(Phases(spent.0.map(Into::into)))
     }
 
@@ -347,7 +351,7 @@ impl Slots {
             self.last_to_leave = Some(id.task.job);
         }
         let lasted = now - std::mem::replace(&mut entry.since, now);
-        entry.spent[entry.status.phase()] += lasted;
+        entry.status.count(lasted, &mut entry.spent);
         if !matches!(to, SlotStatus::Queued(_)) {
             self.turns.lender.take_if(|lender| *lender == id);
         }
@@ -368,7 +372,9 @@ impl Slots {
             }
         }
         match to {
-            SlotStatus::Away(AwayReason::Fetching) => drop(self.fetching.insert(id)),
+            SlotStatus::Away(AwayReason::Fetching | AwayReason::Permit) => {
+                self.fetching.insert(id);
+            }
             SlotStatus::Away(AwayReason::Storing) => {
                 self.queue_depth.record_slot_time(entry.spent[Phase::Computing])
             }

@@ -227,6 +227,23 @@ async fn a_queued_attempt_is_overtaken_only_by_one_whose_path_is_much_longer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wait_for_a_permit_is_not_counted_as_a_wait_for_data() {
+    let slots = &mut Slots::new(1);
+    let id = large(slots);
+    slots.release_slot(id, AwayReason::Fetching);
+    advance(SECOND).await;
+    assert!(!slots.awaits_permit(id));
+
+    slots.request(id);
+    slots.release_slot(id, AwayReason::Permit);
+    advance(5 * SECOND).await;
+    assert!(slots.awaits_permit(id));
+    assert_eq!(slots.phases(id).unwrap()[Phase::Fetching], SECOND.into());
+    slots.request(id);
+    assert_eq!(slots.phases(id).unwrap()[Phase::Fetching], SECOND.into());
+}
+
+#[tokio::test(start_paused = true)]
 async fn turns_reach_every_attempt_that_has_begun_and_take_a_tenth_of_a_slot() {
     let slots = &mut Slots::new(1);
     let woken = [1, 1, 1, 1, 3].map(|job| {
