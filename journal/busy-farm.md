@@ -50,3 +50,4 @@ One machine cannot answer these. It cannot run 6,000 nodes, and at 1,000 its cor
 1. After the changes to places, sessions, leases, quotas and leaders, where does a busy release's time go on 6,000 nodes, and how many attempts does a task take?
 2. What does the death or the starving of its leader then cost?
 3. Did `rush` or the quiet farm pay for those changes?
+4. Before those changes: did the fixes for racks, timers and reserved children alter the table above, and why do the longest tasks wait?
