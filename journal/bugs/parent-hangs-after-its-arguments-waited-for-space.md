@@ -1,8 +1,16 @@
-# A parent hangs after its child's arguments waited for disk space (open)
+# A parent hung after its child's arguments had waited for disk space
 
 **Found** by running `a_hostile_user_holds_nobody_up` six at a time on 745e28e6. Three of the 12 runs that finished failed, each with one or two small jobs that had not ended after about 95 s.
 
-**How it showed.** In the two runs that were traced, the root's node logged a write that waited for disk space just as the root began, and that wait cleared within 4 s. Two children that need nothing stored ran. No child with new data ever started.
+**How it showed.** The root's node logged a write that waited for disk space just as the root began, and that wait cleared within 4 s. No child with new data ever started.
 
-**Likely cause, not proved.** A child that holds its parent up for 100 ms is [reserved](../timers-are-times.md#reserved-children), and its spec seems never to follow. None of about 45 runs from before that change was seen to hang.
-The disks still fill in this scenario, so [leaving room for bursts](evictable-results-fill-the-disks.md) is not enough either.
+**The wrong guess** was that a [reserved](../timers-are-times.md#reserved-children) child's spec was lost on its way to the ledger. It was never sent.
+
+**Cause.** A parent's batches of children go through one buffered stream, which nobody polls while the first batch is handed over. After a long wait that batch's holds are stale, so handing it over persists its arguments again.
+`admit_own` held the scratch's lock on its admitted packs across an await. If the second batch had got that far, it lay in the stream with the lock, and the first waited for it for ever.
+
+The flaw was old. But the second batch used to seal its packs only when its turn came, so it was still waiting for a disk at that moment. Since a wait that goes on early seals them, they are stored by then, and it goes straight to the lock.
+
+**Fix.** The task that `admit_own` spawns takes the lock and gives it back, so it does not matter whether the caller is polled. The store's other asynchronous locks are not taken by a caller of `persist`.
+
+**Test.** `a_persist_that_is_left_unpolled_holds_up_no_other` leaves one call at each of its waits in turn, and makes another.

@@ -22,18 +22,22 @@ impl Scratch {
         let user = self.0.user.clone().filter(|_| !self.terms().may_use_margin);
         let (Some(user), false) = (user, packs.is_empty()) else { return Ok(()) };
         let (node, owner) = (self.0.node.clone(), self.owner());
-        let mut admitted = self.0.admitted.lock().await;
-        let new = packs.iter().filter(|it| !admitted.contains(&it.facts.id));
-        let size_bytes = new.map(|it| u64::from(it.facts.size_bytes)).sum();
+        let sizes = Vec::from_iter(packs.iter().map(|it| (it.facts.id, it.facts.size_bytes)));
+        let admitted = self.0.admitted.clone();
+        // The lock belongs to the spawned task. A caller may leave this future unpolled while it awaits another
+        // call, as a buffered stream does, and that call would wait for ever for a lock that was held here.
         let admit = async move {
+            let mut admitted = admitted.lock().await;
+            let new = sizes.iter().filter(|(pack, _)| !admitted.contains(pack));
+            let size_bytes = new.map(|&(_, size_bytes)| u64::from(size_bytes)).sum();
             // The next recount replaces what shard 0 has admitted, so it must find the packs.
             if node.admit(&user, (Purpose::Keep, size_bytes), &owner).await? {
                 node.inventory.report_now();
             }
-            Ok(())
+            admitted.extend(sizes.iter().map(|&(pack, _)| pack));
+            Ok(size_bytes)
         };
-        self.0.node.reader.on_runtime(|_| admit).await?;
-        admitted.extend(packs.iter().map(|it| it.facts.id));
+        let size_bytes = self.0.node.reader.on_runtime(|_| admit).await?;
         self.0.state.lock().loose_bytes -= size_bytes;
         Ok(())
     }

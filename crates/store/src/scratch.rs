@@ -57,7 +57,7 @@ pub(super) struct ScratchInner {
     pub cut: Notify,
     pub earlier: Earlier,
     /// The packs that a job may keep. It is locked while more are being admitted.
-    pub admitted: tokio::sync::Mutex<BTreeSet<PackId>>,
+    pub admitted: Arc<tokio::sync::Mutex<BTreeSet<PackId>>>,
 }
 
 pub(super) struct ScratchState {
@@ -111,7 +111,7 @@ impl Scratch {
             state: Mutex::new(state),
             cut: Notify::new(),
             earlier: Earlier::default(),
-            admitted: tokio::sync::Mutex::default(),
+            admitted: Arc::default(),
         }))
     }
 

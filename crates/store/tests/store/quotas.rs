@@ -2,6 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
+    task::Poll,
     time::Duration,
 };
 
@@ -430,4 +431,31 @@ async fn what_is_kept_only_for_reuse_is_not_charged_although_its_pack_is_needed(
     rig.ledger.live.lock().push(blobs[1].clone());
     await_collections(&rig).await;
     eventually("both are charged", async || used_bytes(&rig).await > MIB as u64).await;
+}
+
+/// A parent renews one batch of children's holds while the next batch's call lies in a buffered stream.
+#[tokio::test]
+async fn a_persist_that_is_left_unpolled_holds_up_no_other() {
+    let rig = Rig::new(1, QUICK);
+    let scratch = attempt_of(&rig, "ada").1;
+    let persist = async |object: &Object| {
+        scratch.persist(std::slice::from_ref(object), Durability::Arguments).await.unwrap();
+    };
+    let first = write(&scratch, &data(0, 9000)).await;
+    persist(&first).await;
+    // The later call is left at each of its waits in turn.
+    for poll_count in 1.. {
+        let later = write(&scratch, &data(poll_count, 9000)).await;
+        let (mut storing, mut left) = (std::pin::pin!(persist(&later)), poll_count);
+        let has_ended = std::future::poll_fn(|context| {
+            let has_ended = storing.poll_unpin(context).is_ready();
+            left -= 1;
+            if has_ended || left == 0 { Poll::Ready(has_ended) } else { Poll::Pending }
+        });
+        if has_ended.await {
+            return assert!(poll_count > 2, "it waits for its pack, and then for its admission");
+        }
+        timeout(Duration::from_secs(30), persist(&first)).await.expect("the renewal ends");
+        storing.await;
+    }
 }
