@@ -169,16 +169,31 @@ impl Scan {
         shares: Option<&Shares>,
         live: &mut LivePacks,
     ) -> Result<(Recount, Garbage)> {
+        let (now, kept, spare) = self.find_kept(since_ms, live)?;
+        *live = now;
+        let recount = Recount::new(&self, shares, &kept)?;
+        Ok((recount, Garbage::new(self.packs, self.reusable, kept, &spare)?))
+    }
+
+    /// Only finds the garbage, between two collections. `live` is what the last of those found.
+    pub fn garbage(self, since_ms: &[u64], live: &LivePacks) -> Result<Garbage> {
+        let (_, kept, spare) = self.find_kept(since_ms, live)?;
+        Garbage::new(self.packs, self.reusable, kept, &spare)
+    }
+
+    /// Returns what is live now, and what is kept and what is spare by this scan or by the one `before`.
+    fn find_kept(
+        &self,
+        since_ms: &[u64],
+        before: &LivePacks,
+    ) -> Result<(LivePacks, PackSet, PackSet)> {
         let (now, mut needed, mut spare) = self.find_live()?;
-        let before = std::mem::replace(live, now);
-        for (packs, set) in [(before.needed, &mut needed), (before.spare, &mut spare)] {
+        for (packs, set) in [(&before.needed, &mut needed), (&before.spare, &mut spare)] {
             for pack in packs.iter() {
                 self.packs.find(pack?)?.map(|pack| set.set(pack, true)).transpose()?;
             }
         }
-        let kept = self.kept(&needed, since_ms)?;
-        let recount = Recount::new(&self, shares, &kept)?;
-        Ok((recount, Garbage::new(self.packs, self.reusable, kept, &spare)?))
+        Ok((now, self.kept(&needed, since_ms)?, spare))
     }
 
     /// Also returns the listed ones among them as sets: the needed, and the spare.

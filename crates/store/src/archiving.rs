@@ -103,6 +103,8 @@ impl StoreNode {
             }
             self.report_copy(pack);
         }
+        // Writes may be waiting for their room.
+        self.inventory.report_now();
     }
 
     /// Runs on a holder. Deletes or archives a copy that the catalog says has been collected.

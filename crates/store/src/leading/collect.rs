@@ -8,21 +8,29 @@
 //! - A pack is collected only after every pack that refers to it. So a hold on an object's root,
 //!   which the root's shard orders against the collection, protects the rest of the object.
 //! - A pack that was live in one scan also survives the next, since a scan is not a snapshot.
+//!
+//! If the disks fill between two collections, it evicts at once. That scan goes by the last collection's
+//! clocks and live packs, so the same rules hold.
 
 use std::{collections::BTreeMap, mem::take, time::Duration};
 
 use futures::future::{try_join, try_join_all};
 use kiln_catalog::PackSummary;
-use kiln_collector::{Garbage, Scan, SweepStep};
+use kiln_collector::{Garbage, LivePacks, Scan, SweepStep};
 use kiln_net::Problem;
 use kiln_objects::Result;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 
 use super::{collector::Collector, fullness::Margin, plan::Plan};
 use crate::wire::Retire;
 
 /// Holders are told of their collected packs at the end of a sweep, or once this many copies wait.
 const MAX_UNTOLD_COPIES: usize = 500_000;
+/// The time that holders are given to delete what has been evicted, before the disks are measured again.
+const DELETION_TIME: Duration = Duration::from_secs(1);
 
 impl Collector<'_> {
     pub async fn collect_forever(&self) {
@@ -42,12 +50,18 @@ impl Collector<'_> {
             try_join_all(catalog.shards().map(|it| catalog.tick(it, period, None))).await?;
         sleep(period).await;
         let live = self.scan().await?.end(|it| it.live_packs().map(Plan::new)).await?;
-        let mut margin = Margin::default();
+        let (mut margin, mut last_since_ms) = (Margin::default(), None);
         loop {
             let advance = |(shard, from_ms)| catalog.tick(shard, period, Some(from_ms));
             since_ms = try_join_all(catalog.shards().zip(since_ms).map(advance)).await?;
-            let ((), round) =
-                try_join(node.outwait_holds(period), self.begin_periodic_recount()).await?;
+            let (waiting, wait_ended) = oneshot::channel();
+            let wait = async {
+                let _waiting = waiting;
+                try_join(node.outwait_holds(period), self.begin_periodic_recount()).await
+            };
+            let last = last_since_ms.replace(since_ms.clone());
+            let (((), round), ()) =
+                try_join(wait, self.evict_on_demand(last, &live, wait_ended)).await?;
             let (since, shares, live) = (since_ms.clone(), self.shares.shared(), live.shared());
             let plan = move |mut scan: Scan| {
                 let lost = scan.lost.take();
@@ -67,6 +81,42 @@ impl Collector<'_> {
                 None => problem.clear(),
             }
         }
+    }
+
+    /// Until `wait_ended`, evicts spare packs whenever the disks are nearly full. `since_ms` is that of the
+    /// last collection, if there has been one, so all earlier holds have been waited out.
+    async fn evict_on_demand(
+        &self,
+        since_ms: Option<Vec<u64>>,
+        live: &Plan<LivePacks>,
+        mut wait_ended: oneshot::Receiver<()>,
+    ) -> Result<()> {
+        let Some(since_ms) = since_ms else { return Ok(()) };
+        // The oldest half may have been small, so each further eviction of a period takes more.
+        for halvings in 1.. {
+            tokio::select! {
+                biased;
+                _ = &mut wait_ended => break,
+                filled = self.node.until_nearly_full() => filled?,
+            }
+            let (since, live) = (since_ms.clone(), live.shared());
+            let plan = move |scan: Scan| {
+                let mut garbage = scan.garbage(&since, &live.lock())?;
+                let mut packs = 0;
+                for _ in 0..halvings {
+                    packs += garbage.evict()?;
+                }
+                Ok((packs, Plan::new(garbage)))
+            };
+            let (packs, garbage) = self.scan().await?.end(plan).await?;
+            self.sweep(garbage, &since_ms).await?;
+            if packs == 0 {
+                break;
+            }
+            tracing::warn!(packs, "disks are filling; dropping old inner results");
+            sleep(DELETION_TIME).await;
+        }
+        Ok(())
     }
 
     /// Reads every root and pack, and tells the catalog which packs reusable results lead to.

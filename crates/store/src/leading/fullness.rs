@@ -4,12 +4,12 @@
 //! kept for reuse, and a task whose result is gone simply runs again. A job's own result is never
 //! evicted, nor is anything pinned.
 
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use futures::future::join_all;
 use kiln_objects::{GetStats, Result, cluster::ranked};
 use kiln_types::PackId;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{Store, StoreNode};
 
@@ -24,9 +24,12 @@ const BURST_DECAY: f64 = 0.9;
 /// Packs are spread evenly enough that a sample of this many nodes represents the cluster.
 const SAMPLED_NODES: usize = 32;
 const STATS_TIMEOUT: Duration = Duration::from_secs(3);
+/// Between collections the disks are measured this often in each period, but with no longer pause than this.
+const MEASURES_PER_PERIOD: u32 = 16;
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// The room that collections must leave for the writes between them. Quotas count what can be evicted
-/// as free, so a burst that outruns this margin fills the disks, and everyone's writes then wait.
+/// as free, so a burst that outruns this margin makes everyone's writes wait for another scan.
 #[derive(Default)]
 pub(super) struct Margin {
     last_used_share: Option<f64>,
@@ -55,17 +58,37 @@ impl StoreNode {
         Ok(self.used_share().await? > NEARLY_FULL_SHARE)
     }
 
+    /// Returns once the disks are nearly full, though not before a first pause.
+    pub(super) async fn until_nearly_full(&self) -> Result<()> {
+        let pause = LONGEST_PAUSE.min(self.cluster.tuning.hold() / MEASURES_PER_PERIOD);
+        let sample = self.sample_keepers().await?;
+        loop {
+            sleep(pause).await;
+            if self.used_share_of(&sample).await > NEARLY_FULL_SHARE {
+                return Ok(());
+            }
+        }
+    }
+
     pub(super) async fn used_share(&self) -> Result<f64> {
+        Ok(self.used_share_of(&self.sample_keepers().await?).await)
+    }
+
+    async fn sample_keepers(&self) -> Result<Vec<SocketAddr>> {
         let up = self.cluster.catalog.keepers().await?;
         let sample = ranked(PackId(rand::random()), &up).into_iter().take(SAMPLED_NODES);
+        Ok(sample.map(|it| it.node.address).collect())
+    }
+
+    async fn used_share_of(&self, sample: &[SocketAddr]) -> f64 {
         let asks =
-            sample.map(|it| timeout(STATS_TIMEOUT, self.cluster.call(it.node.address, &GetStats)));
+            sample.iter().map(|&it| timeout(STATS_TIMEOUT, self.cluster.call(it, &GetStats)));
         let (mut used_bytes, mut room_bytes) = (0.0, 0.0);
         for stats in join_all(asks).await.into_iter().flatten().flatten() {
             used_bytes += stats.durable_bytes as f64;
             room_bytes += stats.room_bytes as f64;
         }
-        Ok(used_bytes / f64::max(used_bytes + room_bytes, 1.0))
+        used_bytes / f64::max(used_bytes + room_bytes, 1.0)
     }
 }
 

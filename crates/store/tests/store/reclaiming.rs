@@ -1,5 +1,7 @@
 //! Getting room back: surplus copies, and what finished jobs no longer need.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use kiln_catalog::Command;
 use kiln_store::{Durability, IsSettled};
 
@@ -121,4 +123,26 @@ async fn inner_results_are_kept_while_there_is_room_and_then_the_oldest_go_first
     await_collections(&rig).await;
     let kept = rig.store(0).adopt("ada", &inner).await;
     assert!(kept.iter().map(Option::is_some).eq((0..15).map(|it| it == 0 || it >= 8)), "{kept:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn inner_results_make_room_for_a_burst_without_waiting_for_a_collection() {
+    let rig = Rig::with(vec![0, 1], COLLECTING, 20 << 20);
+    let output = rig.result(0, &data(0, MIB)).await;
+    rig.ledger.live.lock().push(output.clone());
+    for seed in 1..9 {
+        let inner = rig.result(0, &data(seed, MIB)).await;
+        rig.ledger.spare.lock().push(inner);
+    }
+    await_collections(&rig).await;
+    let no_collection = rig.ledger.delay(&["OpenEpoch"]);
+    eventually("the collector waits", async || no_collection.caught.load(Relaxed) > 0).await;
+    assert_eq!(rig.store(0).stats().packs, 9);
+
+    // Together these fit only once most of the inner results have gone.
+    for seed in 10..26 {
+        let fits = async || rig.client().put_bytes(data(seed, MIB)).await.is_ok();
+        eventually("there is room", fits).await;
+    }
+    assert!(rig.client().read(&output, 0..u64::MAX).await.unwrap() == data(0, MIB));
 }
