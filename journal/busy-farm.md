@@ -51,3 +51,19 @@ One machine cannot answer these. It cannot run 6,000 nodes, and at 1,000 its cor
 2. What does the death or the starving of its leader then cost?
 3. Did `rush` or the quiet farm pay for those changes?
 4. Before those changes: did the fixes for racks, timers and reserved children alter the table above, and why do the longest tasks wait?
+
+## Before the changes, at 175b2d96
+
+This answers the fourth question, with seed 96001 on other machines of the same sizes. It took 47 core-hours. Every answer was right.
+
+| | Cold | Busy | Busy again |
+|---|---|---|---|
+| The release, s; against its limit of 31.6 | 34.9; 1.11x | 84.6; 2.68x | 62.6; 1.98x |
+| Everyday jobs over their limits: median; slowest 1%, s | 0.33; 1.3 | 24.4; 57.2 | 4.7; 43.9 |
+| Attempts a task | 1.02 | 1.39 | 1.35 |
+| Processor time a task, ms | 58 | 79 | 55 |
+
+So the fixes changed little. The first busy run's median everyday job spent 23 s in storing, with 12,099 logged waits for shard 0. In the second, whose users were known, it spent 1.4 s.
+
+In the second, the slowest everyday jobs spent 29 of their 44 s in attempts that were later released. The release got about 400 starts a second, and several of its longest leaves were first assigned after 30 s, last of all.
+The replicas' machines that led a shard were 73 to 96% busy. Workers spent 893 processor-seconds on sessions, and 159 on guests.
