@@ -170,7 +170,8 @@ pub trait Stream: 'static {
     const METHOD: &'static str;
     /// Who may open it.
     const ACCESS: Access;
-    /// Whether it carries only small messages with deadlines. Through a relay, those wait behind no others.
+    /// Whether it carries only small messages with deadlines. Those wait behind no others, whether in a relay or
+    /// for the thread of the node that accepts the stream.
     const IS_URGENT: bool = false;
     /// What the side that opened it sends.
     type Up: Serialize + DeserializeOwned + Send + 'static;

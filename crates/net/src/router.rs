@@ -1,6 +1,10 @@
 //! Which handler answers which method, and who may use it.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -39,6 +43,7 @@ pub(crate) struct Visitor {
 pub struct Router {
     calls: BTreeMap<&'static str, (Lane, Access, Box<CallHandler>)>,
     streams: BTreeMap<&'static str, (Access, Box<StreamHandler>)>,
+    urgent_streams: BTreeSet<&'static str>,
     pub(crate) tunnels: Option<Box<TunnelHandler>>,
     pub(crate) trunks: Option<Box<TrunkHandler>>,
     gate: Option<Box<Gate>>,
@@ -69,7 +74,7 @@ impl Router {
         assert!(earlier.is_none(), "`{}` has two handlers", C::METHOD);
     }
 
-    /// Hands each `S` that is opened to `handler`, on the control runtime. The stream lasts as long
+    /// Hands each `S` that is opened to `handler`, on a control thread. The stream lasts as long
     /// as its two ends, which may outlive the handler.
     pub fn on_stream<S: Stream, F>(
         &mut self,
@@ -83,6 +88,16 @@ impl Router {
         };
         let earlier = self.streams.insert(S::METHOD, (S::ACCESS, Box::new(handler)));
         assert!(earlier.is_none(), "`{}` has two handlers", S::METHOD);
+        self.urgent_streams.extend(S::IS_URGENT.then_some(S::METHOD));
+    }
+
+    /// Whether a connection for `purpose` brings this node [urgent](Stream::IS_URGENT) streams.
+    pub(crate) fn is_urgent(&self, purpose: &Purpose) -> bool {
+        match purpose {
+            Purpose::Stream { method } => self.urgent_streams.contains(&**method),
+            Purpose::Trunk { class, is_relays } => *is_relays && *class == Class::Urgent,
+            _ => false,
+        }
     }
 
     /// Makes each call fail with [`NetError::Starting`] unless `lets_in` its caller and its method,

@@ -111,7 +111,10 @@ impl Actor {
                 leader.flush(&self.replicated.state);
             }
             // Lets what was just proposed or sent leave, before the next round begins.
-            tokio::task::yield_now().await;
+            match self.leader {
+                Some(_) => self.services.between_rounds().await,
+                None => tokio::task::yield_now().await,
+            }
             if let Some(time) = tick_time {
                 let gap = (time * GAP_PER_TICK_TIME).clamp(TICK, MAX_TICK_GAP);
                 next_tick.as_mut().reset(Instant::now() + gap);

@@ -121,6 +121,12 @@ pub trait ShardServices: Send + Sync + 'static {
     /// comes to lead never answers anyone whom its shard knows to be revoked.
     fn revoke(&self, _revoked: &Revoked) {}
 
+    /// Lets the node's other tasks run, between two rounds of a leader's loop. On a busy machine that can take
+    /// seconds, which a simulation imitates here.
+    async fn between_rounds(&self) {
+        tokio::task::yield_now().await;
+    }
+
     /// Does long work on some other thread than the one that keeps leases.
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>);
 

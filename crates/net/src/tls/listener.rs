@@ -124,11 +124,11 @@ impl Listener {
         let acceptor = Acceptor {
             credential: credential.clone(),
             router: router.into(),
+            overflow: Overflow::new(self.backlog.reads.clone(), runtimes.on_control_thread),
             runtimes,
             strangers: Strangers::new(STRANGERS),
             strangers_while_scarce: Strangers::new(STRANGERS_WHILE_SCARCE),
             lines: Lines::new(),
-            overflow: Overflow::new(self.backlog.reads.clone()),
             backlog: self.backlog,
             crowd: Crowd::new().into(),
             refusal_logged_at: Mutex::default(),
@@ -228,12 +228,16 @@ impl Acceptor {
         let is_bulk =
             matches!(purpose, Purpose::BulkCalls | Purpose::Trunk { class: Class::Bulk, .. });
         let is_relays = matches!(purpose, Purpose::Trunk { is_relays: true, .. });
+        let is_urgent = self.router.is_urgent(purpose);
         let serve = self.stop.clone().run_until_cancelled_owned(self.clone().serve(accepted));
         let serve = serve.map(drop);
         match (is_bulk, precedence) {
             (true, Precedence::Express) => express::runtime_or(&self.runtimes.bulk).spawn(serve),
             (true, _) => self.runtimes.bulk.spawn(serve),
             (false, Precedence::Replica) => self.runtimes.raft.spawn(serve),
+            (false, _) if is_urgent => {
+                self.runtimes.control.spawn(self.overflow.clone().run_urgent(serve))
+            }
             (false, _) => self.runtimes.control.spawn(self.overflow.clone().run(is_relays, serve)),
         };
     }

@@ -1,8 +1,9 @@
-//! Takes control connections off the control thread once a node has very many.
+//! Takes connections off the control thread: the urgent ones always, and the others once a node has very many.
 //!
-//! A leader has two streams from every node, and their system calls and encryption cost more than
-//! all that it does with their messages. A hop between threads costs time, though, so the first
-//! connections stay where they are, and a node that never has more starts no more threads.
+//! Urgent streams renew leases, so they have a thread that does nothing else. A leader has another stream from
+//! every node, and their system calls and encryption cost more than all that it does with their messages. A hop
+//! between threads costs time, though, so the first of those stay where they are. A node starts each of these
+//! threads only when it first needs it.
 
 use std::{
     collections::VecDeque,
@@ -10,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use tokio::{
     runtime::{Builder, Runtime},
     sync::Semaphore,
@@ -25,55 +27,76 @@ const MEASURE_EVERY: Duration = Duration::from_millis(50);
 /// queue, and reading what the peer then says takes another. The third is for a pass that had begun.
 const PASSES_TO_HEAR: usize = 3;
 
-/// It lasts as long as the process, since a runtime cannot be dropped from within a task.
-static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+/// They last as long as the process, since a runtime cannot be dropped from within a task.
+static ORDINARY: OnceLock<Runtime> = OnceLock::new();
+static URGENT: OnceLock<Runtime> = OnceLock::new();
 
 #[derive(Clone)]
 pub(super) struct Overflow {
     permits: Arc<Semaphore>,
     reads: Queue,
+    on_thread_start: fn(),
 }
 
 impl Overflow {
-    pub(super) fn new(reads: Queue) -> Self {
-        Self { permits: Semaphore::new(CONTROL_THREAD_CONNECTIONS).into(), reads }
+    pub(super) fn new(reads: Queue, on_thread_start: fn()) -> Self {
+        Self { permits: Semaphore::new(CONTROL_THREAD_CONNECTIONS).into(), reads, on_thread_start }
     }
 
     /// Runs `connection` here if there is room, and otherwise on the other threads, as also if it
-    /// `carries_many`. Call it on the control thread, so that those inherit its priority.
+    /// `carries_many`. Call it on the control thread, so that those inherit no lower priority.
     pub(super) async fn run(
         self,
         carries_many: bool,
         connection: impl Future<Output = ()> + Send + 'static,
     ) {
         let permit = self.permits.try_acquire().ok().filter(|_| !carries_many);
-        match permit.is_none().then(|| self.runtime()).flatten() {
+        match permit.is_none().then(|| self.ordinary_runtime()).flatten() {
             Some(runtime) => drop(runtime.spawn(connection)),
             None => connection.await,
         }
     }
 
-    /// If the threads cannot be started, as for lack of descriptors, the next connection tries again.
-    fn runtime(&self) -> Option<&'static Runtime> {
-        if RUNTIME.get().is_none() {
-            let mut builder = Builder::new_multi_thread();
-            let built = builder.worker_threads(THREADS).thread_name("control").enable_all().build();
-            match built.map(|runtime| RUNTIME.set(runtime)) {
-                Ok(Ok(())) => drop(tokio::spawn(measure(RUNTIME.get()?, self.reads.clone()))),
-                Ok(Err(spare)) => spare.shutdown_background(),
-                Err(error) => tracing::debug!(%error, "cannot start more control threads"),
-            }
+    /// Runs `connection` on the thread for urgent ones. Call this on the control thread too.
+    pub(super) async fn run_urgent(self, connection: impl Future<Output = ()> + Send + 'static) {
+        self.start(&URGENT, "leases", 1);
+        match URGENT.get() {
+            Some(runtime) => drop(runtime.spawn(connection)),
+            None => connection.await,
         }
-        RUNTIME.get()
+    }
+
+    fn ordinary_runtime(&self) -> Option<&'static Runtime> {
+        if self.start(&ORDINARY, "control", THREADS) {
+            tokio::spawn(measure(self.reads.clone()));
+        }
+        ORDINARY.get()
+    }
+
+    /// Returns whether this call has started the threads. If they cannot be started, as for lack of descriptors,
+    /// the next connection tries again.
+    fn start(&self, runtime: &OnceLock<Runtime>, name: &str, thread_count: usize) -> bool {
+        if runtime.get().is_some() {
+            return false;
+        }
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(thread_count).thread_name(name).enable_all();
+        match builder.on_thread_start(self.on_thread_start).build().map(|it| runtime.set(it)) {
+            Ok(Ok(())) => return true,
+            Ok(Err(spare)) => spare.shutdown_background(),
+            Err(error) => tracing::debug!(%error, "cannot start more control threads"),
+        }
+        false
     }
 }
 
-/// Keeps a task of no work in `runtime`'s queue. It waits there as long as a connection's read or write does.
-async fn measure(runtime: &Runtime, reads: Queue) {
+/// Keeps a task of no work in each runtime's queue. It waits there as long as a connection's read or write does.
+async fn measure(reads: Queue) {
     let mut recent = VecDeque::new();
     loop {
         recent.push_back(reads.enter());
-        _ = runtime.spawn(async {}).await;
+        let runtimes = [&ORDINARY, &URGENT].into_iter().filter_map(OnceLock::get);
+        join_all(runtimes.map(|runtime| runtime.spawn(async {}))).await;
         if recent.len() == PASSES_TO_HEAR {
             recent.pop_front();
         }

@@ -57,7 +57,7 @@ use crate::{
     observation::Observations,
     reuse::ReplicaDirectory,
     shard_backend::ShardBackend,
-    threads::set_scheduling_policy,
+    threads::{raise_priority, set_scheduling_policy},
 };
 
 /// On a busy machine, moving data yields to leases and consensus, and guests yield to both. The
@@ -78,13 +78,16 @@ pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
     let bulk = data_runtime(&config, "bulk", BULK_NICENESS)?;
     let express = data_runtime(&config, "express", EXPRESS_NICENESS)?;
     kiln_net::express::install(express.handle().clone());
+    let mut raft = Builder::new_current_thread();
+    raft.thread_name("ledger-disk").on_thread_start(raise_priority);
     let runtimes = Runtimes {
         control: control.handle().clone(),
         // On the control thread, each step of a heartbeat would wait for a round of thousands of nodes'
         // messages, and a leader that was merely behind would lose its quorum.
-        raft: start_thread("raft", Builder::new_current_thread().thread_name("ledger-disk"))?,
+        raft: start_thread("raft", &mut raft)?,
         bulk: bulk.handle().clone(),
         accepting: start_thread("accepting", &mut Builder::new_current_thread())?,
+        on_control_thread: raise_priority,
     };
     control.block_on(serve(config, compiler, runtimes))
 }
@@ -170,12 +173,19 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     shards.start(opened, Arc::new(backend));
     runtimes.bulk.spawn(callbacks::run_while_leading(info.node, shards.clone(), leaders.clone()));
     start_sessions(worker.clone(), NodeRunner(context.clone()))?;
+    raise_control_priorities(&runtimes);
     let terminate = signal(SignalKind::terminate())?;
     tracing::info!(name = config.name, %address, "started");
     let saved = async { _ = tokio::join!(observations.saved(), profiles.saved()) };
     shutdown::until_handed_over(terminate, &config, &worker, store, saved, &replicas).await;
     // All that was acknowledged is on disk, and guests' threads need not be waited for.
     std::process::exit(0)
+}
+
+/// The other threads' priorities are worked out from the control thread's, so call this once they all have been.
+fn raise_control_priorities(runtimes: &Runtimes) {
+    raise_priority();
+    runtimes.raft.spawn(async { raise_priority() });
 }
 
 /// The worker's sessions have a thread of their own. So a saturated leader does not delay its own

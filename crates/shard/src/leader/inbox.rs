@@ -1,12 +1,15 @@
 //! How other tasks send messages and questions to a shard's leader, and wait for its answers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 use kiln_protocol::{NotLeader, audit};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use super::{Leader, Message};
+use super::{Granter, Leader, Message};
 use crate::{
     archive, call_limiter::TimeBudget, log_budget::LogBudget, report_gate::ReportGate,
     state::ShardState,
@@ -23,6 +26,8 @@ pub(crate) struct Envelope {
 #[derive(Clone)]
 pub(crate) struct Inbox {
     envelopes: mpsc::Sender<Envelope>,
+    /// Renewals go here, and so wait behind no message.
+    pub(crate) granter: Arc<Mutex<Weak<Granter>>>,
     pub(crate) log_budget: LogBudget,
     pub(crate) report_gate: ReportGate,
     pub(crate) archive: archive::ArchiveReader,
@@ -39,6 +44,7 @@ impl Inbox {
     pub(crate) fn new(envelopes: mpsc::Sender<Envelope>, archive: archive::ArchiveReader) -> Self {
         Self {
             envelopes,
+            granter: Arc::default(),
             log_budget: LogBudget::default(),
             report_gate: ReportGate::default(),
             archive,

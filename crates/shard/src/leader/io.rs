@@ -51,11 +51,6 @@ impl LeaderIo {
         tokio::spawn(async move { inbox.tell(Message::Finished { term, work: work.await }).await });
     }
 
-    /// How much of nodes' events waits to be committed. Smaller windows would shrink no other backlog.
-    pub(super) fn backlog_bytes(&self) -> usize {
-        self.inbox.log_budget.event_bytes()
-    }
-
     /// Makes a call to another shard, without caring whether it arrives.
     pub(super) fn notify(&self, call: impl ShardCall) {
         let leaders = self.leaders.clone();

@@ -20,7 +20,7 @@ use super::{
     Leader,
     admission::{AdmissionTicket, Applicant},
     detector::ProbeResult,
-    sessions::{ControlOrders, Orders},
+    sessions::Orders,
 };
 use crate::{log_budget::Reservation, registry, settings::SettingsCommand, state::ShardState};
 
@@ -54,10 +54,13 @@ pub(crate) enum FromNode {
     },
     /// A frame has come on the data connection. `room` is reserved in the log for its commands.
     Requests { node: NodeId, session: SessionId, requests: Vec<NodeRequest>, room: Reservation },
-    /// The node has opened the session's control connection.
-    Attach { node: NodeId, session: SessionId, orders: ControlOrders },
-    /// A frame has come on the control connection.
-    ControlRequests { node: NodeId, session: SessionId, requests: Vec<ControlRequest> },
+    /// A frame has come on the control connection, and was `received` then. Any renewal in it is being granted.
+    ControlRequests {
+        node: NodeId,
+        session: SessionId,
+        requests: Vec<ControlRequest>,
+        received: Instant,
+    },
     /// Either connection has closed.
     HangUp { node: NodeId, session: SessionId },
 }
@@ -158,8 +161,8 @@ pub(crate) enum Finished {
     Introduction { node: NodeRef, info: Option<Box<NodeInfo>>, outlived: Option<Incarnation> },
     /// These transient nodes are the last of their kinds, but no shard has a live job.
     UnneededNodes(Vec<NodeRef>),
-    /// A quorum has been asked to confirm this leader, for a round of renewals and returning nodes.
-    LeaseRound { is_confirmed: bool },
+    /// A quorum has been asked to confirm this leader, for some returning nodes.
+    Returns { is_confirmed: bool },
     /// A search for reusable results has ended. `room` is reserved in the log for those that it found.
     Search {
         user: Arc<str>,

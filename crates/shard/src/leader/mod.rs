@@ -30,6 +30,7 @@ mod on_node;
 mod proposals;
 mod recompute;
 mod result_writer;
+mod returns;
 mod search;
 mod seats;
 mod sessions;
@@ -70,6 +71,7 @@ use self::{
     message::Finished,
     proposals::{AfterCommit, Proposals},
     result_writer::ResultWriter,
+    returns::Returns,
     sessions::Sessions,
     transfer::Transfer,
     waiters::TaskWaiters,
@@ -78,6 +80,7 @@ pub(crate) use self::{
     admission::Applicant,
     inbox::{Envelope, Inbox},
     invitations::Claimable,
+    leases::{ControlOrders, Granter},
     message::{FromNode, LeaderCall, Message, SubmitReply},
 };
 use crate::{
@@ -110,6 +113,8 @@ pub(crate) struct Leader {
     departures: Departures,
     /// Renews nodes' permits and leases.
     leases: Leases,
+    /// The unchanged nodes that wait for their welcomes.
+    returns: Returns,
     /// Whether the roster has changed since consensus and the nodes were last told of it.
     has_roster_changed: bool,
     /// They are not told again before this.
@@ -173,9 +178,10 @@ impl Leader {
         let (shard_count, policy) =
             (leaders.shard_count(), state.settings.policy(&context.policy).into());
         let proposals = Proposals::new(leadership.clone(), services.wall_clock(), clock);
+        let leases = Leases::start(leadership.clone(), clock, &inbox);
         let lost_results = LostResults::start(inbox.clone(), services.clone());
         let io = LeaderIo::new(shard, me, leadership, leaders, services, inbox);
-        let mut sessions = Sessions::new(me.term, ledger.roster(), now);
+        let mut sessions = Sessions::new(me.term, leases.granter.clone(), ledger.roster(), now);
         let mut leader = Self {
             proposals,
             scheduler: Scheduler::new(shard, shard_count, policy, ledger, now.into_std()),
@@ -183,7 +189,8 @@ impl Leader {
             detector: FailureDetector::start(&io, &mut sessions, ledger.roster(), predecessor, now),
             asked_after: BTreeSet::new(),
             departures: Departures::default(),
-            leases: Leases::default(),
+            leases,
+            returns: Returns::default(),
             has_roster_changed: true,
             next_spread_at: now,
             next_bulletin_at: now,
@@ -192,7 +199,7 @@ impl Leader {
             twins: BTreeMap::new(),
             undialable: context.undialable.subscribe(),
             admission: Admission::new(shard_count),
-            cancels: Cancels::new(sessions.contacts().map(|it| (it.node, it.last_grant)), now),
+            cancels: Cancels::new(sessions.contacts().map(|it| (it.node, it.last_grant())), now),
             alarm: None,
             seats: seats::SeatTrade::new(ledger, now),
             configured_policy: (context.policy.clone(), state.settings.share_changes),
@@ -228,6 +235,7 @@ impl Leader {
     }
 
     pub(crate) fn handle(&mut self, state: &ShardState, message: Message) {
+        self.leases.on_progress();
         match message {
             Message::Node(message) => self.on_node(state, message),
             Message::Call(call) => self.on_call(state, call),
@@ -259,17 +267,8 @@ impl Leader {
             }
             Finished::Introduction { node, info, outlived } => self.introduce(node, info, outlived),
             Finished::UnneededNodes(nodes) => self.forget_transient(nodes, Instant::now()),
-            Finished::LeaseRound { is_confirmed } => {
-                let (sessions, ledger) = (&mut self.sessions, &state.ledger);
-                let nodes = self.leases.finish_round(
-                    is_confirmed,
-                    (self.proposals.clock(), Instant::now()),
-                    sessions,
-                    ledger,
-                    &self.scheduler,
-                );
-                self.tell_scheduler(state, SchedulerEvent::Granted(nodes));
-                for node in self.leases.take_returns().into_iter().filter(|_| is_confirmed) {
+            Finished::Returns { is_confirmed } => {
+                for node in self.returns.take_answered().into_iter().filter(|_| is_confirmed) {
                     self.on_return(state, node);
                 }
             }
@@ -300,13 +299,14 @@ impl Leader {
     pub(crate) fn tick(&mut self, state: &ShardState) {
         let (ledger, now) = (&state.ledger, Instant::now());
         self.proposals.release_held();
-        let unanswered = self.leases.unanswered_nodes().chain(self.proposals.unwelcomed_nodes());
+        let unwelcomed = self.returns.nodes().chain(self.proposals.unwelcomed_nodes());
+        let unanswered = unwelcomed.chain(self.leases.granter.unanswered_nodes());
         self.detector.excuse(&mut self.sessions, unanswered, now);
         let verdicts = self.detector.tick(&self.io, &mut self.sessions, now);
         verdicts.lost.into_iter().for_each(|node| self.suspect(state, node, Liveness::Silent));
         verdicts.stranded.into_iter().for_each(|node| self.take_attempts_from(state, node));
         self.detector.probe_silent_machines(&self.io, now);
-        self.leases.start_round(&self.io);
+        self.send_news_with_grants(state);
         let stops = |node| self.cancels.unconfirmed_stops(&self.io, &state.ledger, node);
         let (overdue, does_cancel_wait) =
             (self.cancels.overdue_nodes(now), self.cancels.is_any_waiting());
@@ -340,7 +340,8 @@ impl Leader {
     /// Ends a round of messages: places tasks, and sends all that the round has queued.
     pub(crate) fn flush(&mut self, state: &ShardState) {
         self.tell_scheduler(state, SchedulerEvent::Schedule);
-        self.leases.start_urgent_round(&self.io);
+        self.leases.on_progress();
+        self.returns.confirm(&self.io);
         self.results.send_due(&self.io);
         self.attend_to_timers(&state.ledger);
         if self.proposals.held_for().is_some_and(|task| !self.scheduler.is_awaiting_reuse(task)) {

@@ -15,8 +15,8 @@ use tokio::time::Instant;
 
 use super::{
     AfterCommit, FromNode, Leader,
-    leases::Return,
     message::ReplySender,
+    returns::Return,
     sessions::{Orders, flow::Flow},
 };
 use crate::state::{ShardState, StateChange};
@@ -31,14 +31,8 @@ impl Leader {
                 self.on_requests(state, node, session, requests);
                 self.proposals.keep_until_committed(room);
             }
-            FromNode::Attach { node, session, orders } => {
-                match self.sessions.channels(node, session) {
-                    Some(channels) => channels.attach(orders),
-                    None => orders.abort(),
-                }
-            }
-            FromNode::ControlRequests { node, session, requests } => {
-                self.on_control_requests(state, node, session, requests);
+            FromNode::ControlRequests { node, session, requests, received } => {
+                self.on_control_requests(state, node, session, requests, received);
             }
             FromNode::HangUp { node, session } => {
                 if let Some(node) = self.sessions.node_of(node, session) {
@@ -88,7 +82,7 @@ impl Leader {
         if self.is_unchanged(state, &hello) {
             // A welcome tells the node who is revoked, so it must not come from a leader that has
             // been replaced. A quorum can confirm that without a write.
-            return self.leases.confirm_for(Return { hello, orders, reply });
+            return self.returns.add(Return { hello, orders, reply });
         }
         // A join that mends the layout cannot commit until consensus has heard of it.
         self.has_roster_changed |= state.ledger.roster().member(node.id).is_some_and(|known| {
@@ -215,6 +209,7 @@ impl Leader {
         node: NodeId,
         session: SessionId,
         requests: Vec<ControlRequest>,
+        received: Instant,
     ) {
         let Some(sender) = self.sessions.node_of(node, session) else { return };
         // These come even if the node cannot hear this leader.
@@ -242,9 +237,12 @@ impl Leader {
                     }
                     self.tell_scheduler(state, SchedulerEvent::FailedChecks { node, failed });
                 }
-                ControlRequest::Renew { sent, frames, received_bytes } => {
+                ControlRequest::Renew { frames, received_bytes, .. } => {
+                    let as_of =
+                        received.min(self.io.leaders.network().backlog().reads.served_until());
                     let channels = self.sessions.channels(node, session);
-                    let flow = channels.map_or(Flow::Moving, |it| it.flow(frames, received_bytes));
+                    let flow =
+                        channels.map_or(Flow::Moving, |it| it.flow(frames, received_bytes, as_of));
                     if flow != Flow::Moving && self.io.leaders.has_relays() {
                         self.sessions.order_control(node, ControlOrder::CheckWay);
                     }
@@ -257,7 +255,7 @@ impl Leader {
                         return self.close_session(state, node);
                     }
                     self.sessions.set_rest(node, None);
-                    self.leases.request(&self.sessions, node, session, sent);
+                    self.leases.on_renewal(node);
                 }
             }
         }
@@ -287,9 +285,8 @@ impl Leader {
 
     /// Tells a node to stop an attempt that the ledger has fenced. Cancels wait until it confirms.
     pub(super) fn stop(&mut self, attempt: AttemptId, node: NodeRef) {
-        if let Some(contact) = self.sessions.contact(node.id) {
-            self.cancels.add_fence(node, attempt, contact.last_grant);
-            self.sessions.order_stop(node.id, attempt);
+        if let Some(grant) = self.sessions.order_stop(node.id, attempt) {
+            self.cancels.add_fence(node, attempt, grant);
         }
     }
 

@@ -4,7 +4,8 @@ use std::{cell::Cell, time::Duration};
 
 use futures::{FutureExt, future::join_all};
 use kiln_protocol::{
-    Cancel, GetRoster, JOIN_POLL, Join, JoinReply, Submit, SubmitError, session::SUSPECT_AFTER,
+    Cancel, GetRoster, JOIN_POLL, Join, JoinReply, Submit, SubmitError,
+    session::{RENEW_EVERY, RUN_LEASE, SUSPECT_AFTER},
     watch::Rerun,
 };
 use kiln_types::JobId;
@@ -103,6 +104,42 @@ async fn a_node_that_waits_for_a_slow_leaders_welcome_keeps_its_attempts() {
     sleep(SUSPECT_AFTER).await;
     let roster = rig.call(&GetRoster { shard: SHARD }).await;
     assert_eq!(roster.nodes[0].running, 0, "its real silence is still noticed in time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_seconds_behind_grants_leases_promptly() {
+    let rig = Rig::with_followers(&["second", "third"]).await;
+    let mut worker = rig.worker().await;
+    *rig.lateness.lock() = Duration::from_millis(2_500);
+    for _ in 0..40 {
+        let asked = Instant::now();
+        assert!(worker.is_granted().await);
+        assert!(asked.elapsed() < RENEW_EVERY / 2, "it took {:?}", asked.elapsed());
+        sleep(RENEW_EVERY).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_seconds_behind_runs_a_long_task_once() {
+    let rig = Rig::start().await;
+    let long: Guest =
+        |attempt| attempt.sleep(4 * RUN_LEASE).map(|it| it.map(|()| success(0))).boxed();
+    let node = Node::start(&rig, long).await;
+    *rig.lateness.lock() = Duration::from_millis(2_500);
+    rig.finish(rig.submit(1, "long").await).await;
+    let roster = rig.call(&GetRoster { shard: SHARD }).await;
+    assert_eq!((node.runs("long").len(), roster.counters.attempts_started), (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_loop_hangs_keeps_no_lease_alive() {
+    let rig = Rig::start().await;
+    let (mut worker, hung) = (rig.worker().await, Instant::now());
+    *rig.lateness.lock() = 10 * RUN_LEASE;
+    while worker.is_granted().await {
+        assert!(hung.elapsed() < SUSPECT_AFTER + RENEW_EVERY, "it still grants");
+        sleep(RENEW_EVERY).await;
+    }
 }
 
 /// The node ends 200 jobs a second, so a queue of a thousand would take it five seconds.

@@ -72,7 +72,10 @@ pub fn value(text: &'static str) -> Outcome {
     Outcome::Succeeded(Arc::new(Payload { value: text.into(), ..Payload::default() }))
 }
 
-struct AdmitAll(MemoryResults, MemoryBlobs);
+/// How long a leader waits for its thread after each round.
+pub type Lateness = Arc<Mutex<Duration>>;
+
+struct AdmitAll(MemoryResults, MemoryBlobs, Lateness);
 
 #[async_trait::async_trait]
 impl ShardServices for AdmitAll {
@@ -93,6 +96,14 @@ impl ShardServices for AdmitAll {
 
     fn blobs(&self) -> &dyn BlobStore {
         &self.1
+    }
+
+    async fn between_rounds(&self) {
+        let lateness = *self.2.lock();
+        match lateness {
+            Duration::ZERO => tokio::task::yield_now().await,
+            _ => tokio::time::sleep(lateness).await,
+        }
     }
 
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
@@ -122,6 +133,7 @@ pub type WakeDelays = Arc<Mutex<BTreeMap<SocketAddr, Duration>>>;
 #[derive(Default)]
 struct Common {
     policy: Policy,
+    lateness: Lateness,
     results: MemoryResults,
     blobs: MemoryBlobs,
     wake_delays: WakeDelays,
@@ -132,7 +144,7 @@ async fn serve(
     host: &Endpoint,
     disk: MemoryDisk,
     leaders: &Leaders,
-    Common { policy, results, blobs, wake_delays }: &Common,
+    Common { policy, lateness, results, blobs, wake_delays }: &Common,
 ) -> Replicas<ShardEntry> {
     let info = info(name, host);
     let shard_count = leaders.shard_count();
@@ -148,7 +160,7 @@ async fn serve(
     let (address, delays) = (host.address(), wake_delays.clone());
     router.on_call(move |_, MeasureWakeDelay| ready(delays.lock().get(&address).copied()));
     host.serve(router);
-    shards.start(started, Arc::new(AdmitAll(results.clone(), blobs.clone())));
+    shards.start(started, Arc::new(AdmitAll(results.clone(), blobs.clone(), lateness.clone())));
     replicas
 }
 
@@ -157,6 +169,7 @@ pub struct Rig {
     pub user: Leaders,
     /// As a node.
     pub peer: Leaders,
+    pub lateness: Lateness,
     pub results: MemoryResults,
     pub blobs: MemoryBlobs,
     pub wake_delays: WakeDelays,
@@ -224,8 +237,9 @@ impl Rig {
         for shard in ShardId::all(shard_count) {
             kiln_consensus::bootstrap(&host.network(), shard, shard_count, &members).await.unwrap();
         }
-        let Common { results, blobs, wake_delays, .. } = common;
+        let Common { lateness, results, blobs, wake_delays, .. } = common;
         let rig = Self {
+            lateness,
             results,
             blobs,
             wake_delays,

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use kiln_net::{NetError, Receiver, Sender};
-use kiln_protocol::control::{ControlOrder, ControlRequest, ControlStream};
+use kiln_protocol::{
+    control::{ControlOrder, ControlRequest, ControlStream},
+    session::RENEW_EVERY,
+};
 use kiln_types::{AttemptId, ShardId};
 use tokio::time::Instant;
 
@@ -62,6 +65,10 @@ impl<'a> ControlChannel<'a> {
                         ShardClockReading { clock, earliest: sent + held, latest: answered_at };
                     shared.lease(shard).note_shard_clock(reading);
                     shared.lease(shard).renew(sent);
+                    if answered_at > sent + RENEW_EVERY {
+                        let took = answered_at - sent;
+                        tracing::debug!(%shard, ?took, at_leader = ?held, "a grant came late");
+                    }
                     self.roster_size = roster_size;
                     shared.leaders.note_size_of(shard, roster_size);
                     self.deferred.push(order);

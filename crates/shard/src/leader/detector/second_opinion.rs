@@ -99,7 +99,7 @@ impl SecondOpinion {
             let is_hopeless = contact.deadline.is_some_and(|at| at + LONGEST_DOUBT <= now);
             if has_failed && !is_slow && !are_most_silent || is_hopeless {
                 verdicts.lost.push(contact.node);
-            } else if contact.last_grant.lease_until() <= heard.until(contact)
+            } else if contact.last_grant().lease_until() <= heard.until(contact)
                 && doubt.stranded_at.is_none_or(|at| at + PROBE_TIMEOUT <= now)
             {
                 doubt.stranded_at = Some(now);

@@ -1,16 +1,18 @@
 //! A session's two connections, and the orders that wait for each.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, mem, sync::Arc};
 
 use kiln_ledger::End;
 use kiln_net::Sender;
 use kiln_protocol::{
     control::{ControlOrder, Frames},
-    session::{LoadReport, Order, SMALL_OUTCOME_BYTES, next_frame},
+    session::{LoadReport, Order, SMALL_OUTCOME_BYTES, SessionId, next_frame},
 };
 use kiln_types::{AttemptId, TaskId};
+use tokio::time::Instant;
 
 use super::flow::{Flow, FlowMeter};
+use crate::leader::leases::{Grant, Line};
 
 /// Orders wait here, where they share the ledger's memory, once this much is unsent.
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
@@ -19,7 +21,6 @@ const MAX_BACKLOG_BYTES: usize = 8 << 20;
 const MAX_PUSHED_BYTES: usize = 256 << 10;
 
 pub(crate) type Orders = Sender<Vec<Order>>;
-pub(crate) type ControlOrders = Sender<Vec<ControlOrder>>;
 
 pub(crate) struct Channels {
     data: Orders,
@@ -27,9 +28,9 @@ pub(crate) struct Channels {
     /// The connection's unsent bytes when `unsent` was last empty, plus the outcomes that have been
     /// queued since.
     pushed_bytes: usize,
-    /// The control connection, which the node opens once it has been welcomed.
-    control: Option<ControlOrders>,
-    unsent_control: VecDeque<ControlOrder>,
+    control: Arc<Line>,
+    /// Whether orders wait there for the end of this round.
+    has_control_orders: bool,
     starts_sent: u64,
     flow: FlowMeter,
     latest_load_number: u64,
@@ -42,20 +43,21 @@ impl Drop for Channels {
     fn drop(&mut self) {
         if !self.has_lapsed {
             self.data.abort();
-            self.control.iter().for_each(Sender::abort);
+            self.control.close().iter().for_each(Sender::abort);
         }
     }
 }
 
 impl Channels {
-    pub(super) fn new(data: Orders) -> Self {
+    pub(super) fn new(session: SessionId, data: Orders, control: Arc<Line>) -> Self {
+        control.open(session);
         Self {
             flow: FlowMeter::new(data.arrivals()),
             data,
             unsent: VecDeque::new(),
             pushed_bytes: 0,
-            control: None,
-            unsent_control: VecDeque::new(),
+            control,
+            has_control_orders: false,
             starts_sent: 0,
             latest_load_number: 0,
             has_checks_by_control: false,
@@ -63,16 +65,14 @@ impl Channels {
         }
     }
 
-    pub(crate) fn attach(&mut self, control: ControlOrders) {
-        self.control.get_or_insert(control);
-    }
-
     /// Ends the session, and leaves its connections open for the node's next hello.
     pub(super) fn lapse(mut self) {
-        self.has_lapsed = self.control.as_ref().is_some_and(|control| {
-            control.send(&vec![ControlOrder::Lapsed]).is_ok()
-                && self.data.send(&vec![Order::Lapsed]).is_ok()
-        });
+        let Some(control) = self.control.close() else { return };
+        self.has_lapsed = control.send(&vec![ControlOrder::Lapsed]).is_ok()
+            && self.data.send(&vec![Order::Lapsed]).is_ok();
+        if !self.has_lapsed {
+            control.abort();
+        }
     }
 
     pub(super) fn push(&mut self, order: Order) {
@@ -99,12 +99,23 @@ impl Channels {
     }
 
     pub(super) fn push_control(&mut self, order: ControlOrder) {
-        self.unsent_control.push_back(order);
+        self.has_control_orders = true;
+        self.control.push(order);
     }
 
-    pub(super) fn push_stop(&mut self, attempt: AttemptId) {
-        self.push_control(ControlOrder::Stop { attempt, starts_sent: self.starts_sent });
+    /// Returns the latest grant that the node may get before the stop.
+    pub(super) fn push_stop(&mut self, attempt: AttemptId) -> Grant {
         self.push(Order::Stop(attempt));
+        self.has_control_orders = true;
+        self.control.push(ControlOrder::Stop { attempt, starts_sent: self.starts_sent })
+    }
+
+    pub(super) fn has_control_orders(&self) -> bool {
+        self.has_control_orders
+    }
+
+    pub(super) fn leave_orders_for_grant(&mut self) {
+        self.has_control_orders = self.has_control_orders && !self.control.awaits_grant();
     }
 
     pub(super) fn starts_sent(&self) -> u64 {
@@ -112,21 +123,19 @@ impl Channels {
     }
 
     pub(super) fn is_flushed(&self) -> bool {
-        self.unsent.is_empty() && self.unsent_control.is_empty()
+        self.unsent.is_empty() && !self.has_control_orders
     }
 
     /// Sends all control orders, and as many others as there is room for. A failure closes the
     /// stream, and its reader reports that.
     pub(super) fn flush(&mut self) {
-        while let Some(control) = &self.control
-            && let Some(frame) = next_frame(&mut self.unsent_control)
-        {
-            _ = control.send(&frame);
+        if mem::take(&mut self.has_control_orders) {
+            self.control.flush();
         }
         while self.data.backlog_bytes() < MAX_BACKLOG_BYTES
             && let Some(frame) = next_frame(&mut self.unsent)
         {
-            self.flow.sent_frames += 1;
+            self.flow.on_sent();
             _ = self.data.send(&frame);
         }
     }
@@ -137,8 +146,8 @@ impl Channels {
         self.latest_load_number == report.number
     }
 
-    /// How the data connection is doing, by the counts in a renewal.
-    pub(crate) fn flow(&mut self, theirs: Frames, their_bytes: u64) -> Flow {
-        self.flow.measure(self.data.arrivals(), theirs, their_bytes)
+    /// How the data connection is doing, by the counts in a renewal. See [`FlowMeter::measure`].
+    pub(crate) fn flow(&mut self, theirs: Frames, their_bytes: u64, as_of: Instant) -> Flow {
+        self.flow.measure(self.data.arrivals(), theirs, their_bytes, as_of)
     }
 }

@@ -32,7 +32,10 @@ pub(crate) enum Flow {
 pub(super) struct FlowMeter {
     /// The hellos, which the node does not count.
     uncounted_frames: u64,
-    pub(super) sent_frames: u64,
+    sent_frames: u64,
+    last_sent_at: Instant,
+    /// A frame that the node is not known to have had, by its number, and when it was sent.
+    awaited: Option<(u64, Instant)>,
     inbound: Direction,
     outbound: Direction,
     measured_at: Instant,
@@ -57,15 +60,40 @@ impl FlowMeter {
     pub(super) fn new(ours: Arrivals) -> Self {
         let (inbound, outbound) = Default::default();
         let (uncounted_frames, measured_at) = (ours.frames, Instant::now());
-        Self { uncounted_frames, sent_frames: 0, inbound, outbound, measured_at }
+        let (last_sent_at, awaited) = (measured_at, None);
+        Self {
+            uncounted_frames,
+            sent_frames: 0,
+            last_sent_at,
+            awaited,
+            inbound,
+            outbound,
+            measured_at,
+        }
     }
 
-    /// Compares what has arrived here with the counts in the node's latest renewal.
-    pub(super) fn measure(&mut self, ours: Arrivals, theirs: Frames, their_bytes: u64) -> Flow {
-        let now = Instant::now();
-        let gap = LONGEST_GAP.min(now - std::mem::replace(&mut self.measured_at, now));
+    pub(super) fn on_sent(&mut self) {
+        (self.sent_frames, self.last_sent_at) = (self.sent_frames + 1, Instant::now());
+        self.awaited.get_or_insert((self.sent_frames, self.last_sent_at));
+    }
+
+    /// Compares what has arrived here with the counts in the node's latest renewal. By `as_of` that had come, and
+    /// this process had served its connections. So the leader's own lateness is not taken for the connection's.
+    pub(super) fn measure(
+        &mut self,
+        ours: Arrivals,
+        theirs: Frames,
+        their_bytes: u64,
+        as_of: Instant,
+    ) -> Flow {
+        let gap = LONGEST_GAP.min(as_of - self.measured_at);
+        self.measured_at = self.measured_at.max(as_of);
+        if self.awaited.is_some_and(|(number, _)| number <= theirs.received) {
+            let latest = (self.sent_frames, self.last_sent_at);
+            self.awaited = (theirs.received < self.sent_frames).then_some(latest);
+        }
         let awaits_requests = ours.frames - self.uncounted_frames < theirs.sent && !ours.is_paused;
-        let awaits_orders = theirs.received < self.sent_frames;
+        let awaits_orders = self.awaited.is_some_and(|(_, sent_at)| sent_at <= as_of);
         let inbound = self.inbound.update((ours.frames, ours.bytes), awaits_requests, gap);
         let outbound = self.outbound.update((theirs.received, their_bytes), awaits_orders, gap);
         match inbound.max(outbound) {

@@ -19,9 +19,9 @@ use kiln_protocol::{
 use kiln_types::{AttemptId, NodeId, NodeInfo, NodeRef, TaskId};
 use tokio::time::Instant;
 
-pub(super) use self::channels::{ControlOrders, Orders};
+pub(super) use self::channels::Orders;
 use self::{channels::Channels, down::DownList};
-use super::leases::Grant;
+use super::leases::{Grant, Granter, Line};
 
 /// A node is told at once when this many of its events have been applied, since they fill its window.
 const MAX_UNACKNOWLEDGED_EVENTS: u64 = 16;
@@ -29,6 +29,7 @@ const MAX_UNACKNOWLEDGED_EVENTS: u64 = 16;
 pub(super) struct Sessions {
     term: u64,
     began: Instant,
+    granter: Arc<Granter>,
     /// Every node that has been on the roster during this term, but for transient ones that have left it.
     contacts: BTreeMap<NodeId, Contact>,
     /// The nodes that have orders waiting to be sent.
@@ -43,8 +44,7 @@ pub(super) struct Contact {
     pub(super) machine: Arc<str>,
     /// When it will be suspected unless it is heard from, or `None` if it is suspected already.
     pub(super) deadline: Option<Instant>,
-    /// The latest that it may hold, from this leader or an earlier one.
-    pub(super) last_grant: Grant,
+    line: Arc<Line>,
     session: Option<Session>,
 }
 
@@ -56,9 +56,6 @@ struct Session {
     told_applied: u64,
     /// Whether the next flush must ask the node to confirm its fences.
     needs_confirmation: bool,
-    /// Whether the node can start nothing until its next grant, because its session is new or has rested.
-    lacks_permit: bool,
-    woken_at: Instant,
     /// If it rests, the time by which it must renew.
     rests_until: Option<Instant>,
     partners: (Vec<NodeRef>, kiln_types::Durability),
@@ -69,14 +66,19 @@ struct Session {
 
 impl Contact {
     /// The node may hold a grant that the previous leader gave just before this term `began`.
-    fn new(info: &NodeInfo, began: Instant) -> Self {
+    fn new(info: &NodeInfo, granter: &Granter, began: Instant) -> Self {
         Self {
             node: info.node,
             machine: info.machine.as_str().into(),
             deadline: None,
-            last_grant: Grant { asked_by: began },
+            line: granter.add_node(info.node.id, Grant { asked_by: began }),
             session: None,
         }
+    }
+
+    /// The latest that it may hold, from this leader or an earlier one.
+    pub(super) fn last_grant(&self) -> Grant {
+        self.line.last_grant()
     }
 
     pub(super) fn is_connected(&self) -> bool {
@@ -86,12 +88,14 @@ impl Contact {
 
 /// Which nodes there are, and when each must next be heard from.
 impl Sessions {
-    pub(super) fn new(term: u64, roster: &Roster, began: Instant) -> Self {
-        let contacts = roster.members().map(|it| (it.info.node.id, Contact::new(&it.info, began)));
+    pub(super) fn new(term: u64, granter: Arc<Granter>, roster: &Roster, began: Instant) -> Self {
+        let contacts =
+            roster.members().map(|it| (it.info.node.id, Contact::new(&it.info, &granter, began)));
         Self {
             term,
             began,
             contacts: contacts.collect(),
+            granter,
             unflushed: Default::default(),
             opened_count: Default::default(),
             down_list: Default::default(),
@@ -100,6 +104,7 @@ impl Sessions {
 
     pub(super) fn forget(&mut self, node: NodeId) {
         self.contacts.remove(&node);
+        self.granter.forget_node(node);
         self.down_list.is_current = false;
     }
 
@@ -160,18 +165,19 @@ impl Sessions {
         self.opened_count += 1;
         self.down_list.is_current = false;
         let id = SessionId { term: self.term, number: self.opened_count };
-        let contact = self.contacts.entry(info.node.id).or_insert(Contact::new(info, self.began));
+        let contact = self.contacts.entry(info.node.id);
+        let contact = contact.or_insert_with(|| Contact::new(info, &self.granter, self.began));
+        // The old session closes the line as it goes.
+        contact.session = None;
         contact.node = info.node;
         contact.machine = info.machine.as_str().into();
         contact.deadline = Some(Instant::now() + SUSPECT_AFTER);
         contact.session = Some(Session {
             id,
-            channels: Channels::new(orders),
+            channels: Channels::new(id, orders, contact.line.clone()),
             applied: 0,
             told_applied: 0,
             needs_confirmation: true,
-            lacks_permit: true,
-            woken_at: self.began,
             rests_until: None,
             partners: Default::default(),
             proxy: None,
@@ -203,19 +209,6 @@ impl Sessions {
     /// The session's connections, if it is still open.
     pub(super) fn channels(&mut self, node: NodeId, id: SessionId) -> Option<&mut Channels> {
         self.session_mut(node).filter(|it| it.id == id).map(|it| &mut it.channels)
-    }
-
-    pub(super) fn lacks_permit(&self, node: NodeId) -> bool {
-        self.session(node).is_some_and(|session| session.lacks_permit)
-    }
-
-    /// Notes that the node is granted a permit. Returns false if the session that asked has closed.
-    pub(super) fn record_grant(&mut self, node: NodeId, id: SessionId, grant: Grant) -> bool {
-        let Some(contact) = self.contacts.get_mut(&node) else { return false };
-        let Some(session) = contact.session.as_mut().filter(|it| it.id == id) else { return false };
-        session.lacks_permit &= grant.asked_by < session.woken_at;
-        contact.last_grant = contact.last_grant.max(grant);
-        true
     }
 
     pub(super) fn note_problems(&mut self, node: NodeId, mut problems: Vec<String>) {
@@ -267,12 +260,24 @@ impl Sessions {
         }
     }
 
-    /// Tells the node to stop a fenced attempt, and to confirm that it has.
-    pub(super) fn order_stop(&mut self, node: NodeId, attempt: AttemptId) {
-        if let Some(session) = self.session_to_flush(node) {
-            session.needs_confirmation = true;
-            session.channels.push_stop(attempt);
-        }
+    /// Whether control orders for the node wait for the end of this round.
+    pub(super) fn has_control_orders(&self, node: NodeId) -> bool {
+        self.session(node).is_some_and(|it| it.channels.has_control_orders())
+    }
+
+    /// Lets those orders wait for the node's grant instead, if one is on its way.
+    pub(super) fn leave_orders_for_grant(&mut self, node: NodeId) {
+        self.session_mut(node).into_iter().for_each(|it| it.channels.leave_orders_for_grant());
+    }
+
+    /// Tells the node to stop a fenced attempt, and to confirm that it has. Returns the latest grant that it may
+    /// get before it hears of this, unless the node is unknown.
+    pub(super) fn order_stop(&mut self, node: NodeId, attempt: AttemptId) -> Option<Grant> {
+        let Some(session) = self.session_to_flush(node) else {
+            return self.contact(node).map(Contact::last_grant);
+        };
+        session.needs_confirmation = true;
+        Some(session.channels.push_stop(attempt))
     }
 
     /// Tells the node that a task has ended, if it has.

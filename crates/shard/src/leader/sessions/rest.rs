@@ -18,10 +18,6 @@ impl Sessions {
         if let Some(session) = self.session_mut(node) {
             let rests = starts_seen == Some(session.channels.starts_sent());
             session.rests_until = rests.then(|| Instant::now() + LONGEST_REST);
-            // A start is on its way, and the node will renew when that comes.
-            if !rests && starts_seen.is_some() {
-                (session.lacks_permit, session.woken_at) = (true, Instant::now());
-            }
         }
     }
 
@@ -35,7 +31,6 @@ impl Sessions {
         if let Some(session) = self.session_mut(node)
             && session.rests_until.take().is_some()
         {
-            (session.lacks_permit, session.woken_at) = (true, Instant::now());
             self.move_deadline(node, |at| at.min(Instant::now() + SUSPECT_AFTER));
             self.order_control(node, ControlOrder::Wake);
         }

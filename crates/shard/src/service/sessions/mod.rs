@@ -1,12 +1,11 @@
-//! Reads a node's two connections, and passes what arrives on them to the shard's leader.
+//! Reads a node's data connection, and passes what arrives on it to the shard's leader.
 
-use std::{sync::Arc, time::Duration};
+mod control;
+
+use std::sync::Arc;
 
 use kiln_net::{Peer, Receiver, Sender, pool_of};
-use kiln_protocol::{
-    control::{ControlOrder, ControlRequest},
-    session::{Hello, NodeRequest, Order, SUSPECT_AFTER, SessionId},
-};
+use kiln_protocol::session::{Hello, NodeRequest, Order, SUSPECT_AFTER, SessionId};
 use kiln_types::NodeId;
 use tokio::time::timeout;
 
@@ -14,9 +13,6 @@ use crate::{
     LocalShards,
     leader::{FromNode, Inbox},
 };
-
-/// A node of a large cluster waits long for its welcome, and closes the connection itself if none comes.
-const ATTACH_WITHIN: Duration = Duration::from_secs(60);
 
 impl LocalShards {
     /// Serves one session after another, since the connection outlasts a leadership.
@@ -78,30 +74,6 @@ impl LocalShards {
         let welcome = inbox.call(|reply| FromNode::Hello { hello, outlived: known, orders, reply });
         let session = welcome.await.ok()?;
         Some((inbox, session))
-    }
-
-    /// Serves each session that the node attaches the connection to.
-    pub(super) async fn run_control(
-        self,
-        peer: Arc<Peer>,
-        orders: Sender<Vec<ControlOrder>>,
-        mut requests: Receiver<Vec<ControlRequest>>,
-    ) {
-        let node = NodeId::from_name(&peer.name);
-        let mut batch = timeout(ATTACH_WITHIN, requests.recv()).await.ok().flatten();
-        while let Some(&[ControlRequest::Attach { shard, session }, ..]) = batch.as_deref()
-            && let Ok(inbox) = self.inbox(shard)
-        {
-            inbox.tell(FromNode::Attach { node, session, orders: orders.clone() }).await;
-            while let Some(next) = batch.take() {
-                inbox.tell(FromNode::ControlRequests { node, session, requests: next }).await;
-                batch = requests.recv().await;
-                if let Some([ControlRequest::Attach { .. }, ..]) = batch.as_deref() {
-                    break;
-                }
-            }
-            inbox.tell(FromNode::HangUp { node, session }).await;
-        }
     }
 }
 
