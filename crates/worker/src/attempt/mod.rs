@@ -17,7 +17,7 @@ use std::{
 use kiln_protocol::{
     MissingPacks, Recompute, Recovery,
     events::{Action, AttemptReport},
-    session::{QuotaTerms, RecomputeTarget, SMALL_REPORT_BYTES, Start},
+    session::{QuotaTerms, RUN_LEASE, RecomputeTarget, SMALL_REPORT_BYTES, Start},
 };
 use kiln_types::{AttemptId, Cap, ChildIds, Hint, Phases, ShardId, Span, Spec, Stopped, TaskId};
 use parking_lot::Mutex;
@@ -266,11 +266,20 @@ impl Attempt {
                 return Ok(now);
             }
             self.release_slot(AwayReason::Permit);
-            self.unless_stopped(renewed).await?;
+            let mut renewed = std::pin::pin!(self.unless_stopped(renewed));
+            match timeout(RUN_LEASE, &mut renewed).await {
+                Ok(renewed) => renewed?,
+                // Its leader could hear of a release only once it could give a permit too. So the attempt
+                // stays, and lets other shards have its place meanwhile.
+                Err(_) => {
+                    self.count_as_load(false);
+                    renewed.await?;
+                }
+            }
         }
     }
 
-    /// Suspends the guest while it is preempted. Fails if the attempt has been stopped or its lease
+    /// Suspends the guest while it is preempted. Fails if the attempt has been stopped or the guest's lease
     /// has expired, as it may have after a long pause of the node. Call this at every Wasmtime
     /// epoch and around every host call.
     pub async fn checkpoint(&self) -> Result<(), Stopped> {
@@ -292,7 +301,7 @@ impl Attempt {
 
     fn check_lease(&self) -> Result<(), Stopped> {
         if !self.shared.lease(self.shard).lets_run(self.shared.config.clock.now()) {
-            self.give_up();
+            self.with_state(|state| state.end_for_want_of_lease(self.id));
         }
         self.check_live()
     }
@@ -394,6 +403,12 @@ impl Attempt {
     pub fn done_computing(&self) {
         self.release_slot(AwayReason::Storing);
         self.free_guest_memory();
+        self.note_end_of_guest();
+    }
+
+    /// None of the task's own code will run again. So the attempt needs no lease any more, and its result is
+    /// delivered however long its shard is away.
+    pub fn note_end_of_guest(&self) {
         self.shared.state.lock().set_has_guest(self.id, false);
     }
 

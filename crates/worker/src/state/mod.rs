@@ -22,10 +22,10 @@ use std::{
 
 use kiln_protocol::{
     events::{Action, Commands},
-    session::{NodeLoad, RUN_LEASE, Start},
+    session::{NodeLoad, Start},
 };
 use kiln_types::{AttemptId, Outcome, ShardId, TaskId};
-use tokio::{sync::oneshot, time::Instant};
+use tokio::sync::oneshot;
 
 pub use self::eviction::max_guests;
 use self::{
@@ -83,7 +83,6 @@ pub(crate) struct AttemptState {
     displacement: u8,
     /// How it has been let in during another's turn at memory, if it has.
     pass: Option<Pass>,
-    received: Instant,
     pub(crate) started: bool,
     pub(crate) has_guest: bool,
     is_parent: bool,
@@ -237,7 +236,6 @@ impl WorkerState {
             eviction_rank: self.arrivals as i64,
             displacement: 0,
             pass: None,
-            received: Instant::now(),
             started: false,
             has_guest: false,
             is_parent: false,
@@ -306,6 +304,14 @@ impl WorkerState {
         let is_interrupted = has_started && matches!(action, Action::Release);
         self.send_event(id, if is_interrupted { Action::Interrupt } else { action });
         self.stop(id);
+    }
+
+    /// Promise 4: a guest runs only under a lease. An attempt whose guest has yet to start, or has ended, needs
+    /// none, and is kept until a leader says otherwise.
+    pub(crate) fn end_for_want_of_lease(&mut self, id: AttemptId) {
+        if self.attempts.get(&id).is_some_and(|record| record.has_guest) {
+            self.end_attempt(id, Action::Release);
+        }
     }
 
     /// Stops an attempt. It can no longer start or send events, and its guest ends at its next
@@ -422,16 +428,11 @@ impl WorkerState {
         self.expire_memory_turn();
         self.review_turn_gate();
         self.reclaim_memory();
-        let mut to_release = self.slots.overdue();
+        self.slots.overdue().into_iter().for_each(|id| self.end_attempt(id, Action::Release));
         if ShardId::all(self.outboxes.len() as u16).any(&lapsed) {
-            // An attempt may arrive just before the grant that lets it start, so it is given one
-            // lease's time.
-            let is_due =
-                |record: &AttemptState| record.started || record.received.elapsed() > RUN_LEASE;
-            let due = self.attempts.iter().filter(|(_, record)| is_due(record)).map(|(&id, _)| id);
-            to_release.extend(due.filter(|&id| lapsed(self.shard_of(id))));
+            let unleased = self.attempts.keys().copied().filter(|&id| lapsed(self.shard_of(id)));
+            Vec::from_iter(unleased).into_iter().for_each(|id| self.end_for_want_of_lease(id));
         }
-        to_release.into_iter().for_each(|id| self.end_attempt(id, Action::Release));
         self.load_changed();
     }
 }

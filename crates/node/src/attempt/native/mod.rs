@@ -95,6 +95,7 @@ async fn result(
     host.attempt.reserve_memory().await?;
     let command = setup::command(host, spec, &mut recorder).await?;
     let output = run(runner, host, &command, recorder).await?;
+    host.attempt.note_end_of_guest();
     sharing::restrict(host, spec, &command, &output.reached).await?;
     let fits = outputs::check_size(&output, spec.options.limits.write_bytes);
     let code = fits.and_then(|()| exit_code(&output, &command.limits)).map_err(|failure| {
