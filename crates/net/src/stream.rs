@@ -30,7 +30,7 @@ type UnreadMessage = (Bytes, OwnedSemaphorePermit);
 pub struct Arrivals {
     /// Whole messages.
     pub frames: u64,
-    /// Their bytes, and those of any part of the next.
+    /// Their bytes, those of any part of the next, and those of [pings](Sender::ping).
     pub bytes: u64,
     /// Whether so much is unread that this end takes no more for now.
     pub is_paused: bool,
@@ -71,6 +71,12 @@ impl<T: Serialize> Sender<T> {
             false => EncodedFrame::new(FrameKind::Message, message),
         };
         frame.map(|frame| outbox.push(frame)).inspect_err(|_| broken.cancel())
+    }
+
+    /// Has the other end's process send a few bytes, which show in [`Self::arrivals`], once all that was sent before
+    /// has reached it. Its [`Receiver`] takes no part, so this tells a slow reader from a dead connection.
+    pub fn ping(&self) {
+        self.sending.outbox.push(EncodedFrame::empty(FrameKind::Ping));
     }
 
     /// How much has been sent and not yet written.
@@ -144,7 +150,7 @@ pub(crate) fn new<Out, In>(
             if awaits_verdict {
                 hello::verdict(&mut reader).await.ok()?;
             }
-            read(FrameReader::new(reader), deliver, &arrivals).await
+            read(FrameReader::new(reader), deliver, &arrivals, &outbox).await
         };
         // A failed write must not cut off messages that have arrived and are still to be read.
         let write = async {
@@ -162,6 +168,7 @@ async fn read(
     mut reader: FrameReader<impl AsyncRead + Unpin>,
     deliver: mpsc::UnboundedSender<UnreadMessage>,
     arrivals: &Mutex<Arrivals>,
+    outbox: &Outbox,
 ) -> Option<()> {
     let budget_bytes = Arc::new(Semaphore::new(MAX_FRAME_BYTES));
     loop {
@@ -172,8 +179,15 @@ async fn read(
         };
         arrivals.lock().bytes = reader.read_bytes();
         let Some(frame) = frame else { continue };
-        if frame.kind != FrameKind::Message {
-            return None;
+        match frame.kind {
+            FrameKind::Message => {}
+            // Any bytes answer a ping, so a flood of them cannot fill the outbox.
+            FrameKind::Ping if outbox.backlog_bytes() == 0 => {
+                outbox.push(EncodedFrame::empty(FrameKind::Pong));
+                continue;
+            }
+            FrameKind::Ping | FrameKind::Pong => continue,
+            _ => return None,
         }
         let cost_bytes = frame.body.len().max(MESSAGE_BYTES) as u32;
         arrivals.lock().is_paused = budget_bytes.available_permits() < cost_bytes as usize;

@@ -9,6 +9,7 @@ mod congestion;
 mod equal_tasks;
 mod handlers;
 mod holds;
+mod lateness;
 mod leadership;
 mod links;
 mod memory;

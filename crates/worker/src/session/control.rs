@@ -131,6 +131,14 @@ impl<'a> ControlChannel<'a> {
         self.early_stops.retain(|_, starts_sent| starts_seen < *starts_sent);
     }
 
+    pub(super) fn heard_bytes(&self) -> u64 {
+        self.requests.arrivals().bytes
+    }
+
+    pub(super) fn ping(&self) {
+        self.requests.ping();
+    }
+
     /// Sends `request` in a frame of its own. A failure closes the stream, and its reader reports that.
     pub(super) fn send_at_once(&self, request: ControlRequest) {
         _ = self.requests.send(&vec![request]);

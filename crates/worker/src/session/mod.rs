@@ -7,6 +7,7 @@
 mod control;
 mod rest;
 mod route;
+mod silence;
 
 use std::{pin::Pin, sync::Arc, time::Duration};
 
@@ -25,6 +26,7 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use self::{
     control::ControlChannel,
     route::{Connections, Route},
+    silence::{Silence, Turn},
 };
 use crate::{
     Attempt, Runner, WorkerShared,
@@ -33,10 +35,6 @@ use crate::{
 
 /// Events stay in the outbox while the connection has this much unsent.
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
-/// A node stops sending after this many unanswered renewals. If it could send but not receive, and
-/// kept sending until the session timed out, its leader would notice only then, and replace its
-/// attempts late.
-const MAX_UNANSWERED_RENEWALS: u32 = 2;
 /// A renewal costs its leader about 50 µs. With more nodes than this, busy ones renew as seldom as
 /// idle ones, which leaves less slack in their permits.
 const LARGE_ROSTER: u32 = 2_000;
@@ -45,17 +43,14 @@ const LARGE_ROSTER: u32 = 2_000;
 const FRAME_GAP: Duration = Duration::from_micros(300);
 const FRAME_BURST: u32 = 6;
 /// A grant that takes longer than this may be held up by a relay. It is a few of the leader's ticks, and
-/// leaves time to open a session through another before the leader would give up.
+/// leaves time to move to another before the leader would give up.
 const GRANT_IS_LATE_AFTER: Duration = Duration::from_millis(400);
-/// A session through a relay is opened again at once, but only twice in a row, or once in this time.
-const QUICK_TRY_GAP: Duration = Duration::from_secs(1);
 
 /// Keeps a session open with whoever leads `shard`, for ever.
 pub(crate) async fn maintain(shared: Arc<WorkerShared>, shard: ShardId, runner: Arc<dyn Runner>) {
     let (mut known, mut route) = (shared.leaders.watch(shard), Route::default());
     // The term that has ended, and the connections that its leader has left open.
     let mut lapsed: Option<(u64, Connections)> = None;
-    let mut quick_tries_end = Instant::now();
     loop {
         let leader = *known.borrow_and_update();
         if let Some(leader) = leader.filter(|it| lapsed.as_ref().is_none_or(|old| old.0 < it.term))
@@ -73,13 +68,6 @@ pub(crate) async fn maintain(shared: Arc<WorkerShared>, shard: ShardId, runner: 
             match ended {
                 None => continue,
                 Some(Ok(left_open)) => lapsed = Some(left_open),
-                // A change of relay breaks the session's two circuits, one after the other.
-                Some(Err(NetError::Closed))
-                    if is_relayed && quick_tries_end <= Instant::now() + QUICK_TRY_GAP =>
-                {
-                    quick_tries_end = quick_tries_end.max(Instant::now()) + QUICK_TRY_GAP;
-                    continue;
-                }
                 Some(Err(error)) => tracing::debug!(%shard, %error, "session ended"),
             }
         }
@@ -133,10 +121,9 @@ struct OpenSession<'a> {
     is_relayed: bool,
     /// The term of the leader that has welcomed it.
     term: u64,
+    began: Instant,
     renewal: Pin<Box<Sleep>>,
-    last_heard: Instant,
-    unanswered_renewals: u32,
-    may_send: bool,
+    silence: Silence,
     sent_frames: u64,
     /// How many frames came before the welcome. The leader does not count those.
     earlier_frames: u64,
@@ -181,10 +168,9 @@ impl<'a> OpenSession<'a> {
             is_detour: route.is_detour(),
             is_relayed: *is_relayed,
             term: leader.term,
+            began: Instant::now(),
             renewal: Box::pin(sleep(Duration::ZERO)),
-            last_heard: Instant::now(),
-            unanswered_renewals: 0,
-            may_send: false,
+            silence: Silence::new(),
             sent_frames: 0,
             earlier_frames: 0,
             has_lapsed: false,
@@ -210,7 +196,8 @@ impl<'a> OpenSession<'a> {
         match open.first_orders.first() {
             Some(&Order::Welcome(session)) if session.term >= leader.term => {
                 open.control.unsent.push(ControlRequest::Attach { shard, session });
-                (open.term, open.last_heard) = (session.term, Instant::now());
+                open.term = session.term;
+                open.note_arrivals();
                 Ok(open)
             }
             Some(&Order::Replaced { by }) => {
@@ -240,18 +227,22 @@ impl<'a> OpenSession<'a> {
             is_arriving,
             folder: shared.folder.get().copied().unwrap_or_default(),
         };
+        tracing::debug!(%shard, "saying hello");
         self.earlier_frames = self.requests.arrivals().frames;
         self.requests.send(&vec![NodeRequest::Hello(Box::new(hello))])?;
-        let answer = async {
-            loop {
-                match timeout(GRANT_IS_LATE_AFTER, self.orders.recv()).await {
-                    Ok(answer) => return answer,
-                    Err(_) => shared.leaders.check_way_to(self.leader.address),
-                }
+        // A second hello would only join the back of the same queue, so this waits while the connection works.
+        loop {
+            if let Ok(answer) = timeout(GRANT_IS_LATE_AFTER, self.orders.recv()).await {
+                return Ok(answer.unwrap_or_default());
             }
-        };
-        let answer = timeout(shared.leaders.redial_after(), answer).await;
-        Ok(answer.or(Err(NetError::Silent))?.unwrap_or_default())
+            self.note_arrivals();
+            self.check_silence()?;
+            shared.leaders.check_way_to(self.leader.address);
+            // It follows the hello, so its answer shows that the hello has arrived.
+            if self.silence.next_turn() == Turn::Ping {
+                self.requests.ping();
+            }
+        }
     }
 
     /// Returns once the session has lapsed, and both its connections have been read to its end.
@@ -263,12 +254,12 @@ impl<'a> OpenSession<'a> {
         // work.
         self.report_checks(runner);
         while !(self.has_lapsed && self.control.has_lapsed) {
-            self.may_send = self.unanswered_renewals < MAX_UNANSWERED_RENEWALS;
             let is_rate_limited = self.is_rate_limited();
             tokio::select! {
                 biased;
                 () = &mut self.renewal => {
                     self.report_checks(runner);
+                    self.note_arrivals();
                     if !self.goes_on_resting() {
                         self.renew_and_report().await?;
                     }
@@ -278,7 +269,7 @@ impl<'a> OpenSession<'a> {
                     drop(self.lock().await?);
                 }
                 orders = self.orders.recv() => {
-                    (self.unanswered_renewals, self.may_send) = (0, true);
+                    self.note_arrivals();
                     self.handle_orders(orders.ok_or(NetError::Closed)?, runner).await?;
                 }
                 () = &mut self.lateness, if self.awaits_relayed_grant => {
@@ -291,22 +282,47 @@ impl<'a> OpenSession<'a> {
             if self.control.is_woken && self.control.rests_until.is_some() {
                 self.renew_and_report().await?;
             }
-            if self.may_send {
-                self.control.send()?;
-            }
-            if self.may_send && self.is_rate_limited() {
-                wake_session.notify_one();
-            } else if self.may_send {
-                self.send().await?;
+            self.send_control()?;
+            match self.is_rate_limited() {
+                true => wake_session.notify_one(),
+                false => self.send().await?,
             }
         }
         Ok(())
     }
 
     async fn renew_and_report(&mut self) -> Result<(), NetError> {
-        self.renew()?;
-        let state = self.lock().await?;
-        self.report_with_renewal(state);
+        if self.take_turn()? == Turn::Renew {
+            let state = self.lock().await?;
+            self.report_with_renewal(state);
+        }
+        Ok(())
+    }
+
+    fn send_control(&mut self) -> Result<(), NetError> {
+        if self.silence.may_be_deaf() { Ok(()) } else { self.control.send() }
+    }
+
+    /// A renewal that was left out is due as soon as anything comes.
+    fn note_arrivals(&mut self) {
+        if self.silence.note(self.requests.arrivals().bytes + self.control.heard_bytes()) {
+            self.renewal.as_mut().reset(Instant::now());
+        }
+    }
+
+    /// Fails if the connections seem dead. A circuit never is, since it moves to another way or is hung up.
+    fn check_silence(&self) -> Result<(), NetError> {
+        let (silence, leaders) = (self.silence.length(), &self.shared.leaders);
+        if silence > leaders.redial_after() && !self.is_relayed {
+            return Err(NetError::Silent);
+        }
+        // A leader that has been replaced may not know it, and its process still answers pings.
+        let has_lease = self.shared.lease(self.shard).lets_run(self.shared.config.clock.now());
+        if silence > SUSPECT_AFTER + leaders.search_gap()
+            || !has_lease && self.began.elapsed() > leaders.redial_after()
+        {
+            leaders.search_meanwhile();
+        }
         Ok(())
     }
 
@@ -319,13 +335,10 @@ impl<'a> OpenSession<'a> {
                 self.control.update(&mut state, self.shard, self.starts_seen);
                 return Ok(state);
             }
-            if self.may_send {
-                self.control.send()?;
-            }
-            self.may_send = self.unanswered_renewals < MAX_UNANSWERED_RENEWALS;
+            self.send_control()?;
             tokio::select! {
                 biased;
-                () = &mut self.renewal => self.renew()?,
+                () = &mut self.renewal => drop(self.take_turn()?),
                 orders = self.control.orders.recv() => self.handle_control_orders(orders)?,
                 () = sleep(RETRY_LOCK_AFTER) => {}
             }
@@ -333,7 +346,7 @@ impl<'a> OpenSession<'a> {
     }
 
     fn handle_control_orders(&mut self, orders: Option<Vec<ControlOrder>>) -> Result<(), NetError> {
-        (self.last_heard, self.unanswered_renewals, self.may_send) = (Instant::now(), 0, true);
+        self.note_arrivals();
         let orders = orders.ok_or(NetError::Closed)?;
         if self.awaits_relayed_grant
             && orders.iter().any(|it| matches!(it, ControlOrder::Grant { .. }))
@@ -367,22 +380,34 @@ impl<'a> OpenSession<'a> {
         }
     }
 
-    /// Queues a renewal. All of a node's sessions renew at the same moments, so that it wakes once for
-    /// all of them.
-    fn renew(&mut self) -> Result<(), NetError> {
-        let (silence, leaders) = (self.last_heard.elapsed(), &self.shared.leaders);
-        if silence > leaders.redial_after() {
-            return Err(NetError::Silent);
-        } else if silence > SUSPECT_AFTER + leaders.search_gap() {
-            leaders.search_meanwhile();
-        }
-        let sent = self.shared.config.clock.now();
+    /// Queues a renewal, unless the leader has been silent. All of a node's sessions take their turns at the same
+    /// moments, so that it wakes once for all of them.
+    fn take_turn(&mut self) -> Result<Turn, NetError> {
+        self.note_arrivals();
+        self.check_silence()?;
+        let (was_answered, turn) = (self.silence.is_answered(), self.silence.next_turn());
         (self.control.rests_until, self.vouches) = (None, self.vouch());
+        match turn {
+            Turn::Renew => self.renew(was_answered),
+            Turn::Ping => self.control.ping(),
+            Turn::Wait => {}
+        }
+        if self.shared.leaders.has_relays() {
+            self.awaits_relayed_grant = true;
+            self.lateness.as_mut().reset(Instant::now() + GRANT_IS_LATE_AFTER);
+        }
+        self.renewal.as_mut().reset(self.shared.next_tick(RENEW_EVERY));
+        Ok(turn)
+    }
+
+    fn renew(&mut self, was_answered: bool) {
+        let leaders = &self.shared.leaders;
+        let sent = self.shared.config.clock.now();
         let Arrivals { frames, bytes: received_bytes, is_paused } = self.requests.arrivals();
         let received = if is_paused { u64::MAX } else { frames - self.earlier_frames };
         let frames = Frames { sent: self.sent_frames, received };
         self.control.unsent.push(ControlRequest::Renew { sent, frames, received_bytes });
-        if self.unanswered_renewals > 0 && self.control.roster_size > LARGE_ROSTER {
+        if !was_answered && self.control.roster_size > LARGE_ROSTER {
             self.control.unsent.push(ControlRequest::Unanswered);
         }
         // Shard 0's leader may have no room for this node until it comes through a relay.
@@ -392,13 +417,6 @@ impl<'a> OpenSession<'a> {
             let age = leaders.bulletin(ShardId(0)).map(|it| it.age());
             self.control.unsent.push(ControlRequest::AskForRelays(age));
         }
-        self.unanswered_renewals += 1;
-        if leaders.has_relays() {
-            self.awaits_relayed_grant = true;
-            self.lateness.as_mut().reset(Instant::now() + GRANT_IS_LATE_AFTER);
-        }
-        self.renewal.as_mut().reset(self.shared.next_tick(RENEW_EVERY));
-        Ok(())
     }
 
     /// Queues the reports that go with a renewal, and puts the next off if the shard has no work here.
@@ -552,7 +570,7 @@ impl<'a> OpenSession<'a> {
             let state = self.lock().await?;
             self.take_requests(state);
             // The wait for the lock may have left a renewal or a confirmation.
-            self.control.send()?;
+            self.send_control()?;
             if self.unsent.is_empty() {
                 return Ok(());
             }

@@ -36,11 +36,10 @@ impl OpenSession<'_> {
     /// Sends a pulse in place of the renewal that is due, if the session rests and still has nothing to say.
     pub(super) fn goes_on_resting(&mut self) -> bool {
         let is_in_time = self.control.rests_until.is_some_and(|until| Instant::now() < until);
-        if !(is_in_time && self.unanswered_renewals == 0 && !self.has_news() && self.may_rest()) {
+        if !(is_in_time && self.silence.is_answered() && !self.has_news() && self.may_rest()) {
             return false;
         }
-        // Nothing has been asked of the leader, so it has not been silent.
-        self.last_heard = Instant::now();
+        self.silence.excuse();
         self.renewal.as_mut().reset(self.shared.next_tick(PULSE_EVERY));
         true
     }
