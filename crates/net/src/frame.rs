@@ -41,16 +41,18 @@ pub(crate) enum FrameKind {
     Message,
     /// Opens a circuit on a trunk.
     Open,
-    /// Says how much more of a circuit has been read.
+    /// Says how much of a circuit has been read.
     Credit,
     /// See [`Relays::publish`](crate::Relays::publish).
     News,
+    /// Says at which byte a circuit begins again, after it has moved.
+    Rewind,
 }
 
 impl FrameKind {
     fn from_byte(byte: u8) -> Option<Self> {
         use FrameKind::*;
-        [Request, Reply, Error, HangUp, Ping, Pong, Message, Open, Credit, News]
+        [Request, Reply, Error, HangUp, Ping, Pong, Message, Open, Credit, News, Rewind]
             .get(usize::from(byte))
             .copied()
     }

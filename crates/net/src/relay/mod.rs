@@ -6,13 +6,15 @@
 //!
 //! Those connections are `trunk`s. A call or a stream runs on a `circuit` across two of them, just as it would
 //! on a connection of its own. Its two ends know each other by a `pass`, so a relay can delay or break a
-//! circuit, but cannot speak on it. `ways` picks the relay, and leaves one that fails. `serve` is the relay's
+//! circuit, but cannot speak on it. `ways` picks the relay, and leaves one that fails, and `moves` takes the circuits along. `serve` is the relay's
 //! and the replica's side. See `journal/relays.md`.
 
 mod circuit;
+mod moves;
 mod pass;
 mod pulse;
 mod serve;
+mod terminal;
 mod trunk;
 mod upkeep;
 mod ways;
@@ -42,6 +44,7 @@ use tokio::{
 pub use self::pass::Prover;
 pub(crate) use self::trunk::Class;
 use self::{
+    moves::Movable,
     pass::Pass,
     pulse::Pulses,
     serve::Aim,
@@ -94,6 +97,7 @@ struct RelaysInner {
     /// The trunks that this node has dialled.
     trunks: Mutex<BTreeMap<(SocketAddr, Class), Arc<Trunk>>>,
     passes: Mutex<BTreeMap<SocketAddr, PendingPass>>,
+    movable: Mutex<Movable>,
     /// The replicas whose ways are being checked.
     checking: Mutex<BTreeSet<SocketAddr>>,
     /// When one was last late.
@@ -124,6 +128,7 @@ impl Relays {
             ways: Default::default(),
             trunks: Default::default(),
             passes: Default::default(),
+            movable: Default::default(),
             checking: Default::default(),
             late_at: Default::default(),
             own_news: Default::default(),
@@ -221,7 +226,7 @@ impl Relays {
     }
 
     /// `replica` is late with an answer. In the background, this finds out whether another way is quicker.
-    /// If so, the circuits to it break, and new ones take that way.
+    /// If so, the circuits to it move to that way.
     pub fn check_way_to(&self, replica: SocketAddr) {
         if self.is_wanted() {
             *self.0.late_at.lock() = Some(Instant::now());
@@ -268,7 +273,9 @@ impl Relays {
             let (pass, nonce) = (self.pass(replica).await?, self.next_nonce());
             let aim = Aim::Traffic { claim: pass.claim.clone(), nonce };
             let (circuit, theirs) = self.race((replica, class), aim, Field::Any).await?;
-            pass.secure(&*self.0.prover, circuit, [nonce, theirs])
+            let keys = pass.keys([nonce, theirs]);
+            self.keep_moving(&circuit, (replica, class), (theirs, keys[0]));
+            pass.secure(&*self.0.prover, circuit, keys)
         };
         match open().await {
             // One of the two may have a new credential. If not, the handshake fails with the true reason.

@@ -64,14 +64,18 @@ impl Pass {
         hello::write(&mut pipe, &verdict.map(|()| (identity, secret))).await
     }
 
-    /// Makes the node's end of a circuit that was opened with this pass. `nonces` has the node's first.
+    /// See [`keys`].
+    pub fn keys(&self, nonces: [u128; 2]) -> [[u8; 32]; 2] {
+        keys(&self.secret, nonces)
+    }
+
+    /// Makes the node's end of a circuit that was opened with this pass.
     pub fn secure(
         &self,
         prover: &dyn Prover,
         circuit: Circuit,
-        nonces: [u128; 2],
+        [up, down]: [[u8; 32]; 2],
     ) -> Result<Box<dyn Pipe>, NetError> {
-        let [up, down] = keys(&self.secret, nonces);
         prover.guard(&self.replica, Box::new(circuit.with_keys(up, down))).map_err(distrust)
     }
 }
@@ -89,14 +93,13 @@ impl Claim {
     }
 }
 
-/// Makes the replica's end of a circuit. Nothing can be read from it unless its sender has `secret`.
+/// Makes the replica's end of a circuit. Nothing can be read from it unless its sender has the same keys.
 pub(super) fn admit(
     prover: &dyn Prover,
-    (who, secret): (Identity, [u8; 32]),
+    who: Identity,
     circuit: Circuit,
-    nonces: [u128; 2],
+    [up, down]: [[u8; 32]; 2],
 ) -> Result<(Box<dyn Pipe>, Peer), NetError> {
-    let [up, down] = keys(&secret, nonces);
     Ok((prover.guard(&who, Box::new(circuit.with_keys(down, up)))?, who.holder))
 }
 
@@ -108,8 +111,8 @@ fn check_of(secret: &[u8; 32]) -> [u8; 8] {
     *blake3::keyed_hash(secret, b"check").as_bytes().first_chunk().expect("a hash is longer")
 }
 
-/// The keys for what the node sends, and for what the replica does.
-fn keys(secret: &[u8; 32], nonces: [u128; 2]) -> [[u8; 32]; 2] {
+/// The keys for what the node sends, and for what the replica does. `nonces` has the node's first.
+pub(super) fn keys(secret: &[u8; 32], nonces: [u128; 2]) -> [[u8; 32]; 2] {
     let nonces = nonces.map(u128::to_le_bytes).concat();
     [0, 1].map(|side| blake3::keyed_hash(secret, &[&nonces[..], &[side]].concat()).into())
 }
@@ -129,7 +132,7 @@ async fn only_a_node_gets_a_pass_and_only_its_issuer_accepts_it() {
     let [replica, other] = ["replica", "other"].map(|it| authority.issue(it, Role::Node).unwrap());
     for role in [Role::Node, Role::Operator] {
         let (trunks, (near, far)) = (<[Arc<Trunk>; 2]>::default(), tokio::io::duplex(1 << 16));
-        let [ours, theirs] = trunks.each_ref().map(|it| it.accept(1).unwrap());
+        let [ours, theirs] = trunks.each_ref().map(|it| it.accept(1, true).unwrap());
         let holder = authority.issue("holder", role).unwrap();
         let shake =
             futures::future::join(Pass::fetch(&holder, ours), Pass::issue(&replica, theirs));

@@ -10,12 +10,15 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     time::{Instant, sleep},
 };
 use tokio_util::sync::CancellationToken;
 
-use super::circuit::{Circuit, Inbound};
+use super::{
+    circuit::Circuit,
+    terminal::{Place, Terminal},
+};
 use crate::{
     NetError, Network, Pipe,
     frame::{EncodedFrame, Frame, FrameKind, FrameReader},
@@ -28,6 +31,10 @@ use crate::{
 const BACKLOG_BYTES: usize = 64 << 20;
 /// A trunk that leaves an opening unanswered for this long is compared with a new connection.
 const DOUBT_AFTER: Duration = Duration::from_secs(1);
+/// An echo answers for the probes that come up to this long after it was sent.
+const ECHO_SERVES_FOR: Duration = Duration::from_millis(100);
+/// The id of a ping that asks for an echo, and of that echo. A pulse has zero.
+pub(super) const ECHO: u64 = 1;
 
 /// Each class has its own trunks, so that a lease never waits behind a spec, nor a spec behind a pack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,18 +54,9 @@ impl Class {
 /// Where a circuit's frames go when they have come off a trunk.
 #[derive(Clone)]
 enum End {
-    Here(Arc<Inbound>),
+    Here(Arc<Terminal>),
     /// To the circuit with this number on another trunk.
     Onward(Arc<Trunk>, u64),
-}
-
-impl End {
-    fn close(self, reason: NetError) {
-        match self {
-            Self::Here(inbound) => inbound.close(reason),
-            Self::Onward(trunk, id) => trunk.hang_up(id, reason),
-        }
-    }
 }
 
 #[derive(Default)]
@@ -66,6 +64,8 @@ pub(super) struct Trunk {
     outbox: Outbox,
     state: Mutex<TrunkState>,
     opened: Notify,
+    /// When the latest ping that has been echoed was sent.
+    echoed: watch::Sender<Option<Instant>>,
     closed: CancellationToken,
 }
 
@@ -78,6 +78,8 @@ struct TrunkState {
     awaits_answer: bool,
     /// When the last ping went, and how many frames had come by then.
     last_ping: Option<(Instant, u64)>,
+    /// When the ping that awaits its echo was sent. There is at most one.
+    awaits_echo: Option<Instant>,
     closure: Option<(NetError, Instant)>,
 }
 
@@ -120,19 +122,62 @@ impl Trunk {
         }
     }
 
-    /// Opens a circuit from this process to the replica at `to`.
-    pub fn open(self: &Arc<Self>, to: SocketAddr, request: Bytes) -> Result<Circuit, NetError> {
-        let inbound = Arc::new(Inbound::new(Some(to)));
-        let id = self.add(None, End::Here(inbound.clone()))?;
-        self.send_opening(id, request);
-        Ok(Circuit::new(self.clone(), id, inbound))
+    /// Returns once the far end has answered something that was sent about now or later. However many ask, it has
+    /// one ping to answer at a time, and ten a second at most.
+    pub async fn round_trip(&self) -> Result<(), NetError> {
+        let (asked_at, mut echoed) = (Instant::now(), self.echoed.subscribe());
+        while echoed.borrow_and_update().is_none_or(|sent_at| sent_at + ECHO_SERVES_FOR < asked_at)
+        {
+            if self.begin_echo()? {
+                self.ask(FrameKind::Ping, ECHO, Bytes::new());
+            }
+            if self.closed.run_until_cancelled(echoed.changed()).await.is_none() {
+                return Err(self.begin_echo().err().unwrap_or(NetError::Closed));
+            }
+        }
+        Ok(())
     }
 
-    /// Ends here the circuit that the far end has opened as `id`.
-    pub fn accept(self: &Arc<Self>, id: u64) -> Result<Circuit, NetError> {
-        let inbound = Arc::new(Inbound::new(None));
-        self.add(Some(id), End::Here(inbound.clone()))?;
-        Ok(Circuit::new(self.clone(), id, inbound))
+    /// Returns false if a ping is on its way already.
+    fn begin_echo(&self) -> Result<bool, NetError> {
+        let mut state = self.state.lock();
+        if let Some((reason, _)) = &state.closure {
+            return Err(second_hand(reason.clone()));
+        }
+        let is_first = state.awaits_echo.is_none();
+        state.awaits_echo.get_or_insert_with(Instant::now);
+        Ok(is_first)
+    }
+
+    /// Opens a circuit from this process to the replica at `to`, which is the far end unless it `is_relayed`.
+    pub fn open(
+        self: &Arc<Self>,
+        to: SocketAddr,
+        is_relayed: bool,
+        request: Bytes,
+    ) -> Result<Circuit, NetError> {
+        let terminal = Terminal::new(Some(to));
+        terminal.attach((self, is_relayed), Place::Opening(request), 0)?;
+        Ok(Circuit::new(terminal))
+    }
+
+    /// Ends here the circuit that the far end has opened as `id`, for itself unless it `is_relayed`.
+    pub fn accept(self: &Arc<Self>, id: u64, is_relayed: bool) -> Result<Circuit, NetError> {
+        let terminal = Terminal::new(None);
+        terminal.attach((self, is_relayed), Place::Opened(id), 0)?;
+        Ok(Circuit::new(terminal))
+    }
+
+    /// Has a circuit's frames go to `terminal`, and returns its number.
+    pub fn place(&self, terminal: Arc<Terminal>, place: Place) -> Result<u64, NetError> {
+        match place {
+            Place::Opened(id) => self.add(Some(id), End::Here(terminal)),
+            Place::Opening(request) => {
+                let id = self.add(None, End::Here(terminal))?;
+                self.ask(FrameKind::Open, id, request);
+                Ok(id)
+            }
+        }
     }
 
     /// Continues that circuit on `onward`.
@@ -147,7 +192,7 @@ impl Trunk {
             onward.state.lock().ends.remove(&onward_id);
             return Err(error);
         }
-        onward.send_opening(onward_id, request);
+        onward.ask(FrameKind::Open, onward_id, request);
         // If `onward` closed between the two additions, it found nothing here to hang up.
         if onward.closed_at().is_some() {
             self.hang_up(id, NetError::Closed);
@@ -155,9 +200,9 @@ impl Trunk {
         Ok(())
     }
 
-    fn send_opening(&self, id: u64, request: Bytes) {
+    fn ask(&self, kind: FrameKind, id: u64, request: Bytes) {
         self.state.lock().awaits_answer = true;
-        self.send(FrameKind::Open, id, request);
+        self.send(kind, id, request);
         self.opened.notify_one();
     }
 
@@ -185,17 +230,14 @@ impl Trunk {
         self.send(FrameKind::HangUp, id, postcard::to_stdvec(reason).unwrap_or_default().into());
     }
 
-    /// Breaks the circuits that this process has opened to the replicas that `is_left`.
+    /// Has the circuits that this process has opened to the replicas that `is_left` find another way, or break.
     pub fn leave(&self, is_left: impl Fn(SocketAddr) -> bool) {
-        let is_own = |_: &u64, end: &mut End| match end {
-            End::Here(inbound) => inbound.replica.is_some_and(&is_left),
-            End::Onward(..) => false,
+        let own = |(&id, end): (&u64, &End)| match end {
+            End::Here(it) if it.replica.is_some_and(&is_left) => Some((id, it.clone())),
+            _ => None,
         };
-        let left = Vec::from_iter(self.state.lock().ends.extract_if(.., is_own));
-        for (id, end) in left {
-            self.refuse(id, &NetError::Closed);
-            end.close(NetError::Closed);
-        }
+        let left = Vec::from_iter(self.state.lock().ends.iter().filter_map(own));
+        left.into_iter().for_each(|(id, terminal)| terminal.detach(self, id, None));
     }
 
     pub fn close(&self, reason: NetError) {
@@ -205,9 +247,11 @@ impl Trunk {
             std::mem::take(&mut state.ends)
         };
         self.closed.cancel();
-        for end in ends.into_values() {
-            let is_here = matches!(end, End::Here(_));
-            end.close(if is_here { reason.clone() } else { second_hand(reason.clone()) });
+        for (id, end) in ends {
+            match end {
+                End::Here(terminal) => terminal.detach(self, id, Some(reason.clone())),
+                End::Onward(trunk, id) => trunk.hang_up(id, second_hand(reason.clone())),
+            }
         }
     }
 
@@ -241,17 +285,21 @@ impl Trunk {
         (state.heard_count, state.awaits_answer) = (state.heard_count + 1, false);
         let end = match frame.kind {
             FrameKind::Open | FrameKind::Ping | FrameKind::News => return Some(frame),
+            FrameKind::Pong if frame.id == ECHO => {
+                self.echoed.send_replace(state.awaits_echo.take());
+                None
+            }
             FrameKind::Pong => None,
             FrameKind::HangUp => state.ends.remove(&frame.id),
             _ => state.ends.get(&frame.id).cloned(),
         };
         drop(state);
         match (end?, frame.kind) {
-            (end, FrameKind::HangUp) => {
-                end.close(postcard::from_bytes(&frame.body).unwrap_or(NetError::Closed));
+            (End::Onward(trunk, id), FrameKind::HangUp) => {
+                trunk.hang_up(id, postcard::from_bytes(&frame.body).unwrap_or(NetError::Closed));
             }
             (End::Onward(trunk, id), kind) => trunk.send(kind, id, frame.body),
-            (End::Here(inbound), kind) => inbound.receive(kind, frame.body),
+            (End::Here(terminal), kind) => terminal.receive(self, frame.id, kind, frame.body),
         }
         None
     }

@@ -25,7 +25,7 @@ const MAX_SPREAD: Duration = Duration::from_secs(20);
 /// A replica that is slower than this does not hold up the others' passes.
 const HOLDS_UP_FOR: Duration = Duration::from_secs(2);
 const IDLE_PER_BUSY: u32 = 4;
-/// A growing farm gains relays every second, and each move breaks sessions. So a node stays with a relay that
+/// A growing farm gains relays every second, and each move costs handshakes. So a node stays with a relay that
 /// it no longer ranks first until the list has been the same for this long.
 const REBALANCE_AFTER: Duration = Duration::from_secs(5);
 
@@ -160,7 +160,7 @@ impl Relays {
         {
             _ = timeout(HOLDS_UP_FOR, self.pass(replica)).await;
         }
-        // A move breaks sessions, and costs handshakes. It can wait until the farm has time.
+        // A move costs handshakes, and can wait until the farm has time.
         let is_calm = !self.has_seen_delay_within(REBALANCE_AFTER);
         for class in Class::ALL {
             if is_calm && self.ways().is_astray(self.0.address, (replica, class), REBALANCE_AFTER) {

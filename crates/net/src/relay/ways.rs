@@ -3,6 +3,9 @@
 //! No timeout moves a node's circuits. Only a *race* does, in which another way has answered from the replica
 //! and the present one has not. That one rule covers a relay that is dead, paused, slow, or cut from either
 //! end. And if the replica is at fault, no way wins, so nothing is torn down and nobody dials it.
+//!
+//! Relays answer probes themselves, from their own trunks to the replica. So a node asks its standby only if its
+//! relay is silent or has no answer from the replica, and neither question costs the replica anything for each node.
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -26,7 +29,7 @@ const URGENT_HEAD_START_TICKS: u32 = 2;
 /// A relay has this long to show that it is alive.
 const ALIVE_WITHIN_TICKS: u32 = 5;
 const RACE_TICKS: u32 = 50;
-/// A move breaks sessions, and each costs their leader a hello. A slow replica answers on all ways late, and in
+/// A move has both ends send again what was on its way. A slow replica answers on all ways late, and in
 /// any order. So a first way whose relay is alive gets this long, and this many times as long as the winner took.
 const LIVE_WAY_TICKS: u32 = 10;
 const LIVE_WAY_TIMES: u32 = 4;
@@ -37,6 +40,9 @@ const PATIENCE_BY_SILENCES: [u32; 6] = [1, 1, 2, 2, 8, 16];
 const MAX_WAYS_IN_RACE: usize = 6;
 /// A relay that was dead or silent comes last for this long.
 const SHUN_FOR: Duration = Duration::from_secs(30);
+/// A relay that has heard from a replica for this long, though not its echo, says that it is in reach. That is late
+/// enough for a prompt way to win.
+pub(super) const BUSY_AFTER: Duration = TICK.saturating_mul(LIVE_WAY_TICKS + HEAD_START_TICKS);
 /// A node dials a replica itself once relays have failed to reach it for this long, and the network's slack.
 const DIAL_AFTER: Duration = Duration::from_secs(2);
 /// Or for this long after the replica has called the node.
@@ -147,18 +153,24 @@ impl Ways {
         self.chosen().into_iter().map(|relay| if relay == me { replica } else { relay }).collect()
     }
 
-    /// The ways to try, in order.
+    /// The ways to try, in order. A live relay may have been `waiting_for` the replica's answer in this race. The
+    /// replica is then more likely late than cut off, and dials from all its nodes would make it later.
     fn candidates(
         &self,
         me: SocketAddr,
         (replica, class): (SocketAddr, Class),
         slack: Duration,
+        waiting_for: Option<Duration>,
     ) -> Vec<Way> {
         let mut ways = Vec::from_iter(self.taken.get(&(replica, class)).copied());
         ways.extend(self.preferred(me, replica));
-        let may_dial =
-            self.failing.get(&replica).is_some_and(|at| at.elapsed() > DIAL_AFTER + slack)
-                || self.invited.get(&replica).is_some_and(|at| at.elapsed() < INVITATION_LASTS);
+        let dial_after =
+            DIAL_AFTER + slack + waiting_for.map_or(Duration::ZERO, |_| TICK * RACE_TICKS);
+        let is_invited =
+            self.invited.get(&replica).is_some_and(|at| at.elapsed() < INVITATION_LASTS);
+        let may_dial = waiting_for.is_none_or(|it| it > BUSY_AFTER)
+            && (is_invited
+                || self.failing.get(&replica).is_some_and(|at| at.elapsed() > dial_after));
         ways.extend(may_dial.then_some(replica));
         ways
     }
@@ -204,13 +216,12 @@ impl Relays {
                 entrants.last().is_none_or(|it| it.began_tick + head_start * patience <= tick);
             if best.is_err()
                 && (is_due || running.is_empty())
-                && let Some(way) = self.next_way((replica, class), field, &entrants)
+                && let Some(way) = self.next_way((replica, class), field, &entrants, tick)
             {
                 let trunk = self.trunk(way, class);
                 let (entrant, index) = (Entrant::new(way, trunk.clone(), tick), entrants.len());
-                let opening =
-                    Opening { beyond: (way != replica).then_some(replica), aim: aim.clone() };
-                let circuit = trunk.open(replica, opening.encode()?);
+                let opening = Opening::by(way, replica, aim.clone()).encode()?;
+                let circuit = trunk.open(replica, way != replica, opening);
                 running.push(async move { (index, confirmed(circuit).await) });
                 entrants.push(entrant);
             }
@@ -260,9 +271,13 @@ impl Relays {
         goal @ (replica, _): (SocketAddr, Class),
         field: Field,
         entrants: &[Entrant],
+        tick: u32,
     ) -> Option<Way> {
+        let waiting = entrants.iter().find(|it| it.is_running && !it.is_dead_or_mute());
+        let (waiting_for, slack) =
+            (waiting.map(|it| TICK * (tick - it.began_tick)), self.0.network.slack());
         let ways = match field {
-            Field::Any => self.ways().candidates(self.0.address, goal, self.0.network.slack()),
+            Field::Any => self.ways().candidates(self.0.address, goal, slack, waiting_for),
             Field::PreferredOnly => self.ways().preferred(self.0.address, replica),
         };
         let is_new = |&way: &Way| entrants.iter().all(|it| it.way != way);
@@ -283,7 +298,7 @@ impl Relays {
     }
 
     /// Has all of this node's circuits of `class` to `replica` take `way`, and none take the `dead` relays. The
-    /// others break, and their users open them again.
+    /// others [move](super::moves).
     fn settle(&self, (replica, class): (SocketAddr, Class), way: Way, dead: Vec<SocketAddr>) {
         let mut ways = self.ways();
         ways.failing.remove(&replica);
