@@ -1,4 +1,4 @@
-"""Checks what the items of a native task looked for and did not find, and what they wrote beside their inputs."""
+"""Checks what the items of a native task looked for and did not find."""
 
 from __future__ import annotations
 
@@ -121,21 +121,3 @@ def missed_in(tree: Tree, there: str, inside: str, is_listing: bool, inputs: lis
     given = {it.removeprefix(f"{inside}/").partition("/")[0] for it in names}
     listed = entries_of(found._id) if isinstance(found, Tree) else []
     return next((f"{there}/{name}" for name, _ in listed if name not in given), None)
-
-
-def misplaced_output(inputs: list[Mounted], left: Tree, is_out_empty: bool) -> str | None:
-    """Says so if an item wrote beside an input in place of `out`. `left` has all that the batch made or changed."""
-    for it in inputs:
-        is_tree, is_moved = isinstance(it.object, Tree), it.mount.startswith(INPUTS)
-        if not (is_out_empty or (is_moved and not is_tree)):
-            continue
-        folder = it.mount if is_tree else os.path.dirname(it.mount)
-        found = left.find(folder[1:])
-        for name, _ in entries_of(found._id) if isinstance(found, Tree) else []:
-            is_input = any(f"{other.mount}/".startswith(f"{folder}/{name}/") for other in inputs)
-            if not is_input or (is_out_empty and is_moved and f"{folder}/{name}" == it.mount):
-                return (
-                    f"the task wrote `{name}` {'inside' if is_tree else 'beside'} an input, where it would be "
-                    "dropped. Write outputs in the `kiln.Out` folder, and scratch files with `tempfile`"
-                )
-    return None

@@ -20,6 +20,7 @@ from ._calls import Call
 from ._commands import Output, command_call, ending_of, image_named
 from ._errors import TaskError
 from ._objects import FOLDER, Blob, File, Object, Tree, entries_of, nested
+from ._strays import misplaced_output
 from ._tasks import NativeFunction
 from ._watch import INPUTS, MOUNT, NATIVE_MOUNT, SDK, WORK
 
@@ -235,7 +236,7 @@ def read_results(function: NativeFunction[Any], items: list[Item], output: Outpu
         item.has_run = True
         problem = problems.get(index)
         if has_left and not (lines or problem):
-            problem = _looks.misplaced_output(item.inputs, output.files, is_out_empty)
+            problem = misplaced_output(item.inputs, index, output.files, is_out_empty)
         if problem:
             lines = [problem, *(lines or [])[1:]]
         item.error = TaskError(function.name, "error", lines[0], lines[1:], item.name) if lines else None

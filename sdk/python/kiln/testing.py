@@ -28,7 +28,7 @@ from ._client import arguments_from_outside, project_of
 from ._errors import TaskError, report
 from ._loop import new_loop
 from ._native import ENV, PYTHON
-from ._objects import Blob, Tree
+from ._objects import Blob, Content, Symlink, Tree
 from ._tasks import CAPS, Function
 from ._watch import INPUTS, WORK
 
@@ -262,16 +262,20 @@ def run_command(name: str, args: _host.Received) -> _host.Sent:
         before = inputs_below(root)
         command = [sys.executable, "-Pc", START_BATCH, root, str(folder), f"{module}.{function.function.__name__}"]
         ended = subprocess.run(command, input=request, capture_output=True, env=env)
-        # Only the names of these are looked at.
-        files: dict[str, Blob | Tree] = {path: Blob.from_bytes(b"") for path, _ in inputs_below(root) - before}
+        files = {path: content_of(f"{root}/{path}") for path, _ in inputs_below(root) - before}
         if os.path.isdir(f"{root}/out"):
             files["out"] = Tree._held(_outside.copied(_outside.OnDisk(f"{root}/out", True)))
     streams = [("stdout", Blob.from_bytes(ended.stdout)), ("stderr", Blob.from_bytes(ended.stderr))]
     return _wire.encode(_wire.Map([("code", ended.returncode), *streams, ("files", Tree.from_paths(files))]))
 
 
+def content_of(path: str) -> Content:
+    return Symlink(os.readlink(path)) if os.path.islink(path) else Blob.from_bytes(Path(path).read_bytes())
+
+
 def inputs_below(root: str) -> set[tuple[str, int]]:
     """The files in the items' folders, and when each last changed."""
     levels = (it for top in (WORK, INPUTS) for it in os.walk(root + top))
     files = (f"{folder}/{name}" for folder, _, names in levels for name in names)
-    return {(os.path.relpath(it, root), os.lstat(it).st_ctime_ns) for it in files}
+    kept = (it for it in files if os.path.isfile(it) or os.path.islink(it))
+    return {(os.path.relpath(it, root), os.lstat(it).st_ctime_ns) for it in kept}

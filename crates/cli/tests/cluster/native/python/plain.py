@@ -124,8 +124,29 @@ def compare(old: Path, new: Path, how: str, out: kiln.Out) -> None:
         Path({"by text": os.path.join(out, new), "forgotten": old, "right": out / old}[how]).with_suffix(".r").touch()
 
 
+@kiln.task(image="plain")
+def with_manifest(source: Path, how: str, out: kiln.Out) -> None:
+    (out / "manifest").touch()
+    for it in sorted(source.rglob("*.png")) if source.is_dir() else [source]:
+        open(it, "r+b").close()
+        targets = {"joined": os.path.join(out, it), "whole": Path(out, it.resolve()), "right": out / it.name}
+        Path(targets.get(how, it)).with_suffix(".png" if how == "over" else ".dds").write_text("cooked")
+
+
 @kiln.task(**PARENT)
 async def misplaced_outputs() -> None:
+    png, deep_png = file("stone.png", b"raw"), file("props/stone.png", b"raw")
+    folder = kiln.Tree.from_paths({deep_png.path: deep_png})
+    for source, how, said in [
+        (folder, "joined", "`stone.dds` inside"),
+        (folder, "over", "`stone.png` inside"),
+        (png.blob, "joined", "`0.dds` beside"),
+        (png, "whole", "`stone.dds` beside"),
+        (deep_png, "beside", "`stone.dds` beside"),
+    ]:
+        assert said in await error_of(with_manifest(source, how)), how
+    for it in await with_manifest.map([folder, png.blob, png, deep_png], "right"):
+        assert len(await it.files()) == 2
     pair = file("props/stone.png", b"old"), file("props/stone.png", b"new")
     assert "would leave `out`" in await error_of(compare(*pair, "joined"))
     for how in ("by text", "forgotten"):
