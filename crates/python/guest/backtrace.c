@@ -11,7 +11,7 @@
 #include "module.h"
 
 // `MOUNT` in sdk/python/kiln/_watch.py.
-static const char PROJECT[] = "/project/_/_/_/_/";
+static const char PROJECT[] = "/kiln-project/_/_/_/_/";
 // About 20 ms of calls and of turns of loops.
 static const unsigned SAMPLE_STEPS = 1 << 17;
 

@@ -9,11 +9,18 @@
 //! | `listed FOLDER` | There is a `has` for each name in it, and a `module` for each that Python could import. |
 //! | `whole FOLDER` | All that is below it was sent. |
 //! | `named PATH`, `absent PATH` | The sources quote this path, or one below it, and it exists or does not. |
-//! | `named below /TOP` | They quote a path below this folder that exists. |
 //! | `program NAME` | They quote it, and it is on the `PATH`. |
 //! | `importable NAME`, `variable NAME` | The user's Python has this module, or this variable. |
 //! | `named variable NAME` | The sources quote it, or its start up to a `_`. There is also one for `*` if there is any. |
 //! | `given NAME` | A file of this name is an argument. |
+//!
+//! A few things that are no secret are sent whole, each as a file that a task reads when it needs it.
+//!
+//! | File | Contents |
+//! |---|---|
+//! | `USER`, `LOGNAME` | The variable, if it is set. If neither is, `login` has the account's name. |
+//! | `mime.types` | The tables that Python's `mimetypes` reads. |
+//! | `folders` | The deepest folders of the `named` paths, each followed by a NUL. |
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,13 +37,30 @@ const MAX_LISTED: usize = 20_000;
 /// `MOUNT` in `sdk/python/kiln/_watch.py` has this many folders above it.
 const FOLDERS_ABOVE: usize = 4;
 /// A native task has values of its own for these, and the shell sets the last.
-const USUAL_VARIABLES: [&str; 7] =
-    ["HOME", "LANG", "LD_LIBRARY_PATH", "PATH", "PYTHONPATH", "USER", "_"];
+const USUAL_VARIABLES: [&str; 6] = ["HOME", "LANG", "LD_LIBRARY_PATH", "PATH", "PYTHONPATH", "_"];
+/// Packages look for optional files in these.
+const LISTED_IN_SYSTEM: [&str; 7] =
+    ["/etc", "/opt", "/tmp", "/usr", "/usr/local", "/usr/local/share", "/usr/share"];
+/// `knownfiles` of Python's `mimetypes`, in which a later table overrides an earlier.
+const MIME_TABLES: [&str; 8] = [
+    "/etc/mime.types",
+    "/etc/httpd/mime.types",
+    "/etc/httpd/conf/mime.types",
+    "/etc/apache/mime.types",
+    "/etc/apache2/mime.types",
+    "/usr/local/lib/netscape/mime.types",
+    "/usr/local/etc/httpd/conf/mime.types",
+    "/usr/local/etc/mime.types",
+];
 const LISTED_AT_HOME: [&str; 4] = ["", "/.cache", "/.config", "/.local/share"];
 
-/// The checksums of the facts.
+/// What a task may ask about the user's machine.
 #[derive(Debug, Default)]
-pub struct Home(BTreeSet<u32>);
+pub struct Home {
+    checksums: BTreeSet<u32>,
+    /// The contents of each file that is sent whole, by its name.
+    pub files: BTreeMap<&'static str, Vec<u8>>,
+}
 
 impl Home {
     /// `files` are those that are sent, by their paths from the script's folder `top`.
@@ -47,9 +71,15 @@ impl Home {
             home.list(format!("@/{up}"), &top.join(&up));
             home.list(format!("./{up}"), up.as_ref());
         }
-        for (key, folder) in [(".", "."), ("", "/"), ("/tmp", "/tmp")] {
+        for (key, folder) in [(".", "."), ("", "/")] {
             home.list(key, folder.as_ref());
         }
+        for folder in LISTED_IN_SYSTEM {
+            home.list(folder, folder.as_ref());
+        }
+        home.add_user();
+        let tables = Vec::from_iter(MIME_TABLES.iter().flat_map(fs::read));
+        home.files.insert("mime.types", tables.join(&b'\n'));
         for inside in LISTED_AT_HOME {
             let mut folder = env::var_os("HOME").unwrap_or("/nonexistent".into());
             folder.push(inside);
@@ -64,7 +94,7 @@ impl Home {
 
     /// The names under which the facts are stored.
     pub fn names(&self) -> impl Iterator<Item = String> {
-        self.0.iter().map(|it| format!("{it:08x}"))
+        self.checksums.iter().map(|it| format!("{it:08x}"))
     }
 
     /// Adds the modules in these folders of the user's `sys.path`.
@@ -96,9 +126,19 @@ impl Home {
         }
     }
 
+    fn add_user(&mut self) {
+        let names = ["LOGNAME", "USER"];
+        let values = names.map(|it| Some((it, env::var_os(it)?.into_encoded_bytes())));
+        if values.iter().all(Option::is_none) {
+            let printed = Command::new("id").arg("-un").output().map(|it| it.stdout);
+            self.files.insert("login", printed.unwrap_or_default().trim_ascii().into());
+        }
+        self.files.extend(values.into_iter().flatten());
+    }
+
     fn add(&mut self, kind: &str, what: impl AsRef<OsStr>) {
         let fact = [kind.as_bytes(), b" ", what.as_ref().as_encoded_bytes()].concat();
-        self.0.insert(crc32fast::hash(&fact));
+        self.checksums.insert(crc32fast::hash(&fact));
     }
 
     /// Gives the names, unless the folder cannot be listed.
@@ -142,6 +182,7 @@ impl Home {
     }
 
     fn add_quoted(&mut self, texts: &BTreeSet<&str>) {
+        let mut folders = BTreeSet::new();
         for path in texts.iter().filter(|it| it.len() > 1 && it.starts_with('/')) {
             let path = Path::new(path).components().collect::<PathBuf>();
             let is_absent = |it: &&Path| {
@@ -151,10 +192,16 @@ impl Home {
                 self.add("absent", absent);
             } else {
                 self.add("named", &path);
-                self.add("named below", path.components().take(2).collect::<PathBuf>());
                 self.list(&path, &path);
+                let folder = path.ancestors().find(|it| it.is_dir() && it.parent().is_some());
+                folders.extend(folder.filter(|it| it.iter().all(|it| it != "..")).map(Path::to_owned));
             }
         }
+        let deepest = folders.iter().filter(|&it| {
+            folders.range::<PathBuf, _>(it..).nth(1).is_none_or(|next| !next.starts_with(it))
+        });
+        let deepest = deepest.flat_map(|it| [it.as_os_str().as_encoded_bytes(), b"\0"].concat());
+        self.files.insert("folders", deepest.collect());
         for name in env::vars_os().filter_map(|it| it.0.into_string().ok()) {
             let starts = name.match_indices('_').filter(|it| it.0 > 1).map(|it| &name[..=it.0]);
             if !USUAL_VARIABLES.contains(&&*name)

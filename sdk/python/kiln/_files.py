@@ -53,9 +53,9 @@ def allows(path: str, flags: int) -> bool:
     has_written |= bool(flags & (CREATE | NEW_FOLDER))
     if flags & NEW_FOLDER or (flags & CREATE and flags & (EXCLUSIVE | TRUNCATE)):
         return True
-    is_users = _watch.is_users_look(sys._getframe(1))
+    kind = _watch.kind_of_miss(sys._getframe(1))
     with _project.unwatched():
-        problem = problem_with(os.path.normpath("/" + path.lstrip("/")), bool(flags & FOLDER), is_users)
+        problem = problem_with(os.path.normpath("/" + path.lstrip("/")), bool(flags & FOLDER), kind)
     if problem:
         doom(problem)
     return not problem
@@ -65,17 +65,20 @@ def is_downloaded(path: str) -> bool:
     return path != "/" and (path in _project.downloads or is_downloaded(os.path.dirname(path)))
 
 
-def problem_with(path: str, is_listing: bool, is_users: bool) -> str | None:
+def problem_with(path: str, is_listing: bool, kind: str) -> str | None:
     folder = start = path
     while not os.path.lexists(folder):
         start, folder, is_listing = folder, os.path.dirname(folder), False
     if (folder == path and not is_listing) or is_downloaded(folder):
         return None
-    kind = "package's-path" if not (is_users or _watch.is_near(path)) else "listing" if is_listing else "path"
+    if kind == "path" or _watch.is_near(path):
+        kind = "listing" if is_listing else "path"
+    elif is_listing:
+        kind = "import's-path"
     if problem := _home.problem_with(kind, path):
         return problem
     # The task has made every other folder since.
-    is_old = folder in ("/", "/tmp", WORKING_FOLDER) or folder.startswith("/project/")
+    is_old = folder in ("/", "/tmp", WORKING_FOLDER) or folder.startswith(_watch.PROJECT_TOP + "/")
     # A syntax error looks for its source, under a name such as `<unknown>`.
     if skipped and is_old and start not in SYSTEM_FOLDERS and not start.endswith(">"):
         shown = start.removeprefix(WORKING_FOLDER + "/")

@@ -9,27 +9,50 @@ from __future__ import annotations
 import functools
 import glob
 import os
+import re
 import sys
 import zlib
 
 from . import _project
-from ._watch import MOUNT, WORK, is_near
+from ._watch import FACTS, INPUTS, ITEM, MOUNT, PROJECT_TOP, WORK, WORK_TOP, is_near, sent_value
 
 ADVICE = "Kiln sends only a script's Python files, so pass that file or folder as an argument"
 SCRATCH_ADVICE = f"{ADVICE}; for scratch files use `tempfile`"
 # What is in these belongs to the machine that runs the task.
-OWN_FOLDERS = ("/dev/", "/proc/", "/sys/", "/var/tmp/", "/in/", "/item/", "/python/", "/venv/", "/bin/")
-# Programs and packages look in these for their own optional files, and the runner makes the last two.
-SYSTEM_FOLDERS = """bin dev etc gnu home lib lib32 lib64 libx32 nix opt proc root run sbin snap sys tmp usr var
-    item out""".split()
+OWN_FOLDERS = ("/dev/", "/proc/", "/sys/", "/var/tmp/", f"{INPUTS}/", f"{ITEM}/", "/python/", "/venv/", "/bin/")
+# Programs look in these for their own optional files.
+SYSTEM_FOLDERS = "bin dev etc gnu home lib lib32 lib64 libx32 nix opt proc root run sbin snap sys tmp usr var".split()
+# The C library looks here in every process, and the image has all that it needs.
+C_LIBRARY = re.compile(r"/usr/(lib.*|share|share/locale.*)")
+# A package works without its cache, and has time zones of its own.
+DISPENSABLE = re.compile(r"/tmp/\.cache(/.*)?|.*/zoneinfo(/.*)?")
+# These say where a process runs: its terminal, screen, locale, processors, folders and Python. A task has its own.
+SURROUNDINGS = re.compile(
+    r"TERM(_.*)?|COLORTERM|COLUMNS|LINES|(NO|FORCE)_COLOR|CLICOLOR(_FORCE)?|PAGER|SHELL|CI|(WAYLAND_)?DISPLAY"
+    r"|MPLBACKEND|LANG(UAGE)?|LC_.*|.*_NUM_THREADS|HOME|PATH|PWD|TMPDIR|TE?MP|XDG_.*|PYTHON.*|VIRTUAL_ENV|CONDA_.*"
+)
 WINDOWS_MODULES = "_msi _overlapped _scproxy _winapi _wmi msilib msvcrt nt winreg winsound".split()
 IMAGE_PACKAGES = ("venv/lib/*/site-packages", "usr/lib/*/*-packages", "usr/local/lib/*/*-packages")
 
 
-@functools.cache
+# `kiln.testing` has no project's tree, and notes here what is beside its arguments.
+facts_in_test: set[str] = set()
+
+
 def is_fact(kind: str, what: str) -> bool:
+    return f"{kind} {what}" in facts_in_test if _project.is_in_test else is_sent(f"{kind} {what}")
+
+
+@functools.cache
+def is_sent(fact: str) -> bool:
     with _project.unwatched():
-        return os.path.lexists(f"{MOUNT}/.kiln-local-paths/{zlib.crc32(os.fsencode(f'{kind} {what}')):08x}")
+        return os.path.lexists(f"{FACTS}/{zlib.crc32(os.fsencode(fact)):08x}")
+
+
+def quoted_system_folders() -> list[str]:
+    """The folders of the paths that the sources quote and that the user's machine has."""
+    folders = (sent_value("folders") or "").split("\0")[:-1] if _project.IS_WASM else []
+    return [it for it in folders if it.split("/")[1] in {*SYSTEM_FOLDERS} - {"dev", "proc", "sys", "tmp"}]
 
 
 def may_exist(key: str) -> bool:
@@ -46,15 +69,13 @@ def may_exist(key: str) -> bool:
 
 def keys_of(path: str) -> list[str]:
     """What a task's path stands for on the user's machine. A native task's home folder is `/tmp`."""
-    # Further above, it could as well be an absolute path of the user's.
-    itself = [] if is_near(path) else [path]
-    if path.split("/")[1] == "project":
-        return ["@" if path == MOUNT else f"@/{os.path.relpath(path, MOUNT)}", *itself]
+    if f"{path}/".startswith(PROJECT_TOP + "/"):
+        return ["@" if path == MOUNT else f"@/{os.path.relpath(path, MOUNT)}"]
     if path.startswith(WORK + "/"):
         inside = path.removeprefix(WORK + "/").partition("/")[2]
         return [f"{it}/{inside}".rstrip("/") for it in "@."]
-    if path.split("/")[1] == "work":
-        return [f"{it}/{os.path.relpath(path, f'{WORK}/0')}" for it in "@."] + itself
+    if f"{path}/".startswith(WORK_TOP + "/"):
+        return [f"{it}/{os.path.relpath(path, f'{WORK}/0')}" for it in "@."]
     if path.startswith("/tmp/"):
         return [path] * is_fact("listed", "/tmp") + ["~" + path.removeprefix("/tmp")] * is_fact("listed", "~")
     return [] if f"{path}/".startswith(OWN_FOLDERS) else [path]
@@ -63,7 +84,7 @@ def keys_of(path: str) -> list[str]:
 def problem_with(kind: str, what: str) -> str | None:
     """Judges a note of `_watch`, a `listing` of a folder, or the `start` of a path, up to its first missing name."""
     match kind:
-        case "variable" | "package's-variable" if is_fact("variable" if kind == "variable" else "named variable", what):
+        case "variable" | "package's-variable" if is_set_at_home(what, kind == "variable"):
             return (
                 f"the task read the variable `{what}`, which is set on your machine. Kiln sends no variables, "
                 "so pass its value as an argument, or unset it"
@@ -84,27 +105,39 @@ def problem_with(kind: str, what: str) -> str | None:
             return f"the task looked for `{what}`, which may be on your machine. {SCRATCH_ADVICE}"
         case "listing" if not what.startswith("/tmp") and what != "/" and any(map(may_exist, keys_of(what))):
             return f"the task listed `{what}`, which may have other files on your machine. {SCRATCH_ADVICE}"
-        case "package's-path" if is_fact("named", what):
+        case "call's-path" if not DISPENSABLE.fullmatch(what) and any(map(may_exist, keys_of(what))):
+            return f"a package that the task called looked for `{what}`, which may be on your machine. {SCRATCH_ADVICE}"
+        case "call's-path" | "import's-path" if is_fact("named", what):
             return f"the task looked for `{what}`, which is on your machine. {SCRATCH_ADVICE}"
-        case "start" if is_fact("has", what) and (what[1:] not in SYSTEM_FOLDERS or is_fact("named below", what)):
+        case "program's-path" if not C_LIBRARY.fullmatch(what) and (is_fact("named", what) or is_in_named(what)):
+            return f"the task looked for `{what}`, which is on your machine. {SCRATCH_ADVICE}"
+        case "start" if what[1:] not in SYSTEM_FOLDERS and is_fact("has", what):
             return f"the task looked for something in `{what}`, which is on your machine. {SCRATCH_ADVICE}"
         case "program" if is_fact("program", what):
             return f"the task looked for `{what}`, which is on your PATH. Add it to the `programs` of the task's image"
     return None
 
 
+def is_set_at_home(name: str, is_users_read: bool) -> bool:
+    return is_fact("variable" if is_users_read or not SURROUNDINGS.fullmatch(name) else "named variable", name)
+
+
+def is_in_named(path: str) -> bool:
+    return is_fact("named", os.path.dirname(path)) and is_fact("has", path)
+
+
 def problem_near_script(path: str, is_listing: bool) -> str | None:
-    names = path.split("/")[1:]
-    top = MOUNT if names[0] == "project" else f"{WORK}/0"
+    names, is_work = path.split("/")[1:], path.startswith(WORK_TOP)
+    top = f"{WORK}/0" if is_work else MOUNT
     inside = names[top.count("/") :]
     if not inside and is_listing:
-        what = "its working folder" if names[0] == "work" else "its script's folder"
+        what = "its working folder" if is_work else "its script's folder"
         return f"the task listed {what}, which lacks the files of your machine. {SCRATCH_ADVICE}"
-    if not inside or not path.startswith(MOUNT + "/" if names[0] == "project" else WORK + "/"):
+    if not inside or not path.startswith(WORK + "/" if is_work else MOUNT + "/"):
         return f"the task looked for `{names[-1]}` in a folder above its own. {ADVICE}"
     relative = "/".join(inside)
     for key in filter(may_exist, keys_of(path)):
-        if is_listing and (not is_fact("whole", key) or names[0] == "work"):
+        if is_listing and (not is_fact("whole", key) or is_work):
             return f"the task listed `{relative}`, which has more files on your machine. {SCRATCH_ADVICE}"
         if not is_listing and key.startswith("@"):
             return f"the task looked for `{relative}`, which is beside its script on your machine. {SCRATCH_ADVICE}"

@@ -110,7 +110,11 @@ def call(name: str, root: str, index: int, plain: Any) -> Outcome:
     for it in mounted:
         it.open(root, folder)
     os.chdir(folder)
+    modules = set(sys.modules)
     function = _project.defined(name)
+    for it in sys.modules.keys() - modules:
+        if _project.is_own(sys.modules[it]):
+            _values.remember_classes(vars(sys.modules[it]).values())
     if not isinstance(function, NativeFunction):
         raise LookupError(f"`{name}` is not a function under `@kiln.task(image=...)`")
     bound = function.whole_signature.bind_partial()
@@ -121,6 +125,7 @@ def call(name: str, root: str, index: int, plain: Any) -> Outcome:
         OutPath.top, OutPath.inputs = out, f"{root}{INPUTS}/"
         OutPath.wanted = {str(up) for it in mounted if it.name for up in PosixPath(it.name).parents} - {"."}
         bound.arguments[function.out] = OutPath(out)
+    states = _values.class_states()
     result = function.function(*bound.args, **bound.kwargs)
     made = OutPath.made if function.out else None
     if function.gives_out:
@@ -130,7 +135,7 @@ def call(name: str, root: str, index: int, plain: Any) -> Outcome:
                 "add a type hint such as `-> tuple[int, kiln.Tree]`, and return `kiln.Tree.from_path(out)` too"
             )
         return None, None, 0, made
-    value, ids, _ = _wire.encode(_values.send(function.place("return"), result, function.hint("return")))
+    value, ids, _ = _wire.encode(_values.send_result(function.place("return"), result, function.hint("return"), states))
     for number, id in enumerate(ids):
         Object._held(id).download(f"{root}{ITEM}/{number}")
     return None, value, len(ids), made

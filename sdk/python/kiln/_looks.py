@@ -2,22 +2,31 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import re
 from collections.abc import Iterator
 
 from . import _home, _objects, _project
+from ._host import DataError
 from ._objects import Blob, Tree, entries_of
-from ._watch import INPUTS, WORK, is_near
+from ._watch import INPUTS, PROJECT_TOP, WORK, WORK_TOP, is_near
 from ._wire import Mounted
 
 ALONE = "A `File` arrives alone, so pass that file or its folder as an argument too; for scratch files use `tempfile`"
+APART = (
+    "A `{}` arrives alone, so pass the folder that has both. If nothing beside it matters, pass a new tree, as in "
+    "`kiln.Tree.from_paths(dict(name=it))`; for scratch files use `tempfile`"
+)
 
 
-def wrong_looks(inputs: list[list[Mounted]], notes: list[bytes], observed: bytes) -> dict[int | None, str]:
+def wrong_looks(
+    inputs: list[list[Mounted]], notes: list[bytes], observed: bytes, watched_folders: list[str]
+) -> dict[int | None, str]:
     """The problems by the index of the item that had them, or by None if that is not known.
 
-    Each item has its `inputs` and its `notes` from `_watch`. `observed` is the sandbox's list for the whole batch.
+    Each item has its `inputs` and its `notes` from `_watch`. `observed` is the sandbox's list for the whole batch,
+    which had an empty folder at each of `watched_folders`.
     """
     problems: dict[int | None, str] = {}
     judged: dict[str, str | None] = {}
@@ -28,24 +37,32 @@ def wrong_looks(inputs: list[list[Mounted]], notes: list[bytes], observed: bytes
             kind, _, what = note.partition(" ")
             if note not in judged:
                 judged[note] = _home.problem_with(kind, what)
-                explained.update(starts_of(what) if kind in ("path", "import") else [])
+                explained.update(starts_of(what) if kind in ("path", "call's-path", "import") else [])
             problem = judged[note] or (kind == "path" and missed_neighbour(inputs[index], index, what, "path"))
             if problem:
                 problems.setdefault(index, problem)
+    system_tops = {it.split("/")[1] for it in watched_folders}
+    tops = "|".join([PROJECT_TOP[1:], WORK_TOP[1:], INPUTS[1:], *system_tops]).encode()
     # crates/command/FORMAT.md has the format.
-    for letter, raw in re.findall(rb"\0([ml])((?:project|work|in)/[^\0]*|[^/\0]+)(?=\0)", observed):
+    for letter, raw in re.findall(rb"\0([ml])((?:%s)/[^\0]*|[^/\0]+)(?=\0)" % tops, observed):
         path, kind = "/" + os.fsdecode(raw), "listing" if letter == b"l" else "start"
         folder, _, inside = path.removeprefix(f"{WORK}/").removeprefix(f"{INPUTS}/").partition("/")
         owner = int(folder) if folder.isdecimal() and int(folder) < len(inputs) else None
         # A listing shows all that an image's folder has, and an input's folder is compared with its tree below.
         is_judged = is_near(path) and not (owner is not None and inside)
         is_explained = path in explained and not is_near(path)
-        if path.startswith(INPUTS + "/") or is_explained or (kind == "listing" and not is_judged):
+        if path.split("/")[1] in system_tops:
+            problem = _home.problem_with("listing" if kind == "listing" else "program's-path", path)
+        elif path.startswith(INPUTS) or is_explained or (kind == "listing" and not is_judged):
             problem = None
         else:
             problem = _home.problem_with(kind, path)
-        if problem := problem or (owner is not None and missed_neighbour(inputs[owner], owner, path, kind)):
+        if problem:
             problems.setdefault(owner, problem)
+        # Any item may have looked above the folders of all their inputs.
+        for index in [owner] if owner is not None else range(len(inputs) * path.startswith(INPUTS)):
+            if problem := missed_neighbour(inputs[index], index, path, kind):
+                problems.setdefault(index, problem)
     for name in re.findall(rb"\0mvenv/bin/([^/\0]+)(?=\0)", observed):
         is_found = re.search(rb"\0[fs]bin/%s\0" % re.escape(name), observed)
         if not is_found and (problem := _home.problem_with("program", os.fsdecode(name))):
@@ -57,8 +74,7 @@ def wrong_looks_in_test(inputs: list[list[Mounted]], notes: list[bytes]) -> dict
     """Under `kiln.testing`, all else is on this machine. So the notes are only of looks near inputs."""
     problems: dict[int | None, str] = {}
     for index, text in enumerate(notes):
-        own = inputs[index]
-        traced = [it for it in own if it.name and isinstance(it.object, Blob) and any(origins_of(it.object, it.name))]
+        traced = [it for it in inputs[index] if is_traced(it)]
         for note in os.fsdecode(text).split("\0")[:-1]:
             kind, _, path = note.partition(" ")
             problem = _home.problem_near_script(path, True) if note == f"listing {WORK}/{index}" else None
@@ -67,14 +83,25 @@ def wrong_looks_in_test(inputs: list[list[Mounted]], notes: list[bytes]) -> dict
     return problems
 
 
+def is_traced(it: Mounted) -> bool:
+    if not (it.name and isinstance(it.object, Blob)):
+        return True
+    return _home.is_fact("given", it.name) or any(origins_of(it.object, it.name))
+
+
 def starts_of(path: str) -> list[str]:
     return ["/".join(path.split("/")[:end]) for end in (2, 3)]
 
 
 def missed_neighbour(inputs: list[Mounted], index: int, path: str, kind: str) -> str | None:
-    """Says so if the place that a `File` came from may have what the item did not find at `path`, or in that folder."""
+    """Says so if the place that an input came from may have what the item did not find at `path`, or in that folder."""
     path = path.replace(f"{INPUTS}/item/", f"{INPUTS}/{index}/")
+    # A `File` that is in `INPUTS` has a folder of its own there.
+    own_folders = tuple(it.mount.removesuffix(f"/{it.name}") + "/" for it in inputs)
+    is_outside = path.startswith(INPUTS) and path != f"{INPUTS}/item" and not f"{path}/".startswith(own_folders)
     for it in inputs:
+        if is_outside and not it.name and (problem := missed_beside_unnamed(it, path, kind == "listing")):
+            return problem
         top = it.mount.removesuffix(it.name or "")
         if not (it.name and path.startswith(top) and isinstance(it.object, Blob)):
             continue
@@ -93,6 +120,23 @@ def missed_neighbour(inputs: list[Mounted], index: int, path: str, kind: str) ->
         elif kind != "start" or inside.startswith(os.path.splitext(it.name)[0] + "."):
             return f"the task looked for `{inside}`, and Kiln cannot tell what was beside `{it.name}`. {ALONE}"
     return None
+
+
+def missed_beside_unnamed(it: Mounted, path: str, is_listing: bool) -> str | None:
+    """A `Blob` or a `Tree` has a number for its name. Nothing is beside one that the calling task made."""
+    origin, (top, number) = getattr(it.object, "_origin", None), os.path.split(it.mount)
+    if origin is None:
+        return None
+    kind = type(it.object).__name__
+    if isinstance(origin, tuple) and path.startswith(top + "/") and not is_listing:
+        (tree, at), inside = origin, path.removeprefix(top + "/")
+        folder, name = os.path.split(at)
+        places = (os.path.join(folder, inside.replace(number, it)) for it in (number, name, os.path.splitext(name)[0]))
+        with contextlib.suppress(DataError):
+            missed = next((it for it in places if it in tree), None)
+            return missed and f"the task missed `{missed}`, which is beside its input `{at}`. {APART.format(kind)}"
+    what = "listed the folder that has" if is_listing else f"looked for `{os.path.basename(path)}` outside"
+    return f"the task {what} one of its inputs, and Kiln cannot tell what was there. {APART.format(kind)}"
 
 
 def origins_of(blob: Blob, name: str) -> Iterator[tuple[Tree, str]]:

@@ -9,25 +9,26 @@ a file that the others could see, the batch ends there, and each of the rest run
 from __future__ import annotations
 
 import asyncio
+import functools
 import hashlib
 import sys
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
-from . import _looks, _project, _values, _wire
+from . import _home, _looks, _project, _values, _wire
 from ._calls import Call
 from ._commands import Output, command_call, ending_of, image_named
 from ._errors import TaskError
 from ._objects import FOLDER, Blob, File, Object, Tree, entries_of, nested
 from ._strays import misplaced_output
 from ._tasks import NativeFunction
-from ._watch import INPUTS, MOUNT, NATIVE_MOUNT, SDK, WORK
+from ._watch import INPUTS, MOUNT, NATIVE_MOUNT, RESULTS, SDK, WORK
 
 # This puts only the SDK's folder on `sys.path`, and runs its `__main__.py`.
 PYTHON = ["python3", "-Bs", SDK]
 # With a fixed seed, a set has the same order in each run.
-ENV = {"HOME": "/tmp", "USER": "kiln", "PYTHONHASHSEED": "0", "PYTHONUTF8": "1"}
+ENV = {"HOME": "/tmp", "PYTHONHASHSEED": "0", "PYTHONUTF8": "1"}
 ENV |= {"KILN_IN_TASK": "1", "PYTHONDONTWRITEBYTECODE": "1"}
 # glibc would give each item's arrays back to the kernel, and fault them in again for the next. It raises
 # these two thresholds as far by itself, but only after it has freed a block of 32 MiB.
@@ -206,6 +207,7 @@ def batch_call(function: NativeFunction[Any], items: list[Item], is_strict: bool
     if _project.code is not None:
         mounts[MOUNT] = mounts[NATIVE_MOUNT] = Tree._held(_project.code)
     image, item = image_named(function.settings["image"]), items[0].name if len(items) == 1 else None
+    mounts |= dict.fromkeys(watched_folders(function.settings["image"]), empty)
     # These are only for lists of tasks. An item's index is not among them, since it may change.
     names = [it.name for it in items[0].inputs if it.name][:1]
     words = [*PYTHON, *names, f"({len(items)} items)"] if len(items) > 1 else [*PYTHON, *names]
@@ -213,12 +215,18 @@ def batch_call(function: NativeFunction[Any], items: list[Item], is_strict: bool
     return command_call(function.name, image, words, ENV, stdin, mounts, settings, finish, item)
 
 
+@functools.cache
+def watched_folders(image: str) -> list[str]:
+    """The sandbox notes only the first missing name of a path. These are there, empty, so that it notes the last."""
+    return [it for it in _home.quoted_system_folders() if it.split("/")[1] not in image_named(image)]
+
+
 def read_results(function: NativeFunction[Any], items: list[Item], output: Output) -> None:
     only = items[0].name if len(items) == 1 else None
-    out = output.files.find("out")
+    out = output.files.find(RESULTS[1:])
     made = dict(entries_of(out._id)) if isinstance(out, Tree) else None
     if made is None or "results" not in made:
-        # The runner makes `out` just before it starts the first item.
+        # The runner makes that folder just before it starts the first item.
         raise (TaskError if made is None else Crash)(function.name, "error", ending_of(output), [], only)
     forward(output)
     place, hint = function.place("return"), function.hint_for_caller("return")
@@ -226,7 +234,8 @@ def read_results(function: NativeFunction[Any], items: list[Item], output: Outpu
     inputs, notes = [it.inputs for it in items], [it[-1] for it in outcomes]
     problems: dict[int | None, str] = {}
     if output._observed:
-        problems = _looks.wrong_looks(inputs, notes, output._observed.read_bytes())
+        watched = watched_folders(function.settings["image"])
+        problems = _looks.wrong_looks(inputs, notes, output._observed.read_bytes(), watched)
     elif _project.is_in_test:
         problems = _looks.wrong_looks_in_test(inputs, notes)
     if None in problems:

@@ -6,7 +6,7 @@ import fnmatch
 import os
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, Final, Literal, NoReturn, Self
+from typing import TYPE_CHECKING, Any, Final, Literal, NoReturn, Self, TypeVar
 
 from . import _host, _project
 
@@ -18,7 +18,7 @@ LARGEST = 2**64 - 1
 FILE, EXECUTABLE, FOLDER, SYMLINK = range(4)
 # A folder that the host has not been asked to make yet. Each name has a `_host.Content` or another of these.
 Folder = dict[str, Any]
-# The origin of a blob that another task or a client found.
+# The origin of an object that another task or a client found.
 ELSEWHERE: Final = "elsewhere"
 # Linux follows this many in one path.
 MAX_SYMLINKS = 40
@@ -27,8 +27,10 @@ MAX_SYMLINKS = 40
 class Object:
     """What blobs and trees have in common. Two are equal if their contents are."""
 
-    __slots__ = ("_id",)
+    __slots__ = ("_id", "_origin")
     _id: _host.Id
+    # The tree and the path at which it was found. An object that this task made lacks this.
+    _origin: tuple[Tree, str] | Literal["elsewhere"]
 
     def __init__(self, *_: NoReturn) -> None:
         raise TypeError("make a blob with `Blob.from_bytes`, and a tree with `Tree.from_paths`")
@@ -70,9 +72,7 @@ class Object:
 class Blob(Object):
     """A stored file."""
 
-    __slots__ = ("_origin",)
-    # The tree and the path at which it was found. A blob that this task made lacks this.
-    _origin: tuple[Tree, str] | Literal["elsewhere"]
+    __slots__ = ()
 
     @classmethod
     def from_bytes(cls, data: bytes | bytearray | memoryview) -> Blob:
@@ -187,8 +187,11 @@ class Tree(Object):
             above, _, name = path.rpartition("/")
             folder = self._followed(above)[1]
             found = folder._entry(name) if isinstance(folder, Tree) else None
-        if blob := blob_of(found):
-            blob._origin = self, path
+        return self._with_origin(path, found)
+
+    def _with_origin(self, path: str, found: Found) -> Found:
+        if isinstance(it := blob_of(found) or found, Object):
+            it._origin = self, path
         return found
 
     def _entry(self, path: str) -> Content | None:
@@ -267,7 +270,7 @@ class Tree(Object):
 
     async def entries(self) -> dict[str, Content]:
         """What this one folder holds, in order of name."""
-        return dict(self._entries())
+        return {name: self._with_origin(name, it) for name, it in self._entries()}
 
     async def files(self) -> dict[str, Blob]:
         """Every file below this folder by its path, in order of name. A symlink that leaves it is an error."""
@@ -295,6 +298,7 @@ class Tree(Object):
 
 
 Content = Blob | Executable | Tree | Symlink
+Found = TypeVar("Found", bound=Content | None)
 
 
 def publish(name: str, output: Blob | Tree) -> None:

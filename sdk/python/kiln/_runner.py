@@ -4,13 +4,14 @@ No item sees another. Each has a process of its own, forked before any of the us
 folder of its own. Its outputs are taken once it has exited, and then the scratch folders are emptied. If it has
 changed any other file, the batch ends there, and the caller starts a new sandbox for each item that is left.
 
-The request is on standard input. The objects in the items' results go in `/out`, and the rest in `/out/results`.
+The request is on standard input. The objects in the items' results go in `RESULTS`, and the rest in its file `results`.
 """
 
 from __future__ import annotations
 
 import contextlib
 import faulthandler
+import functools
 import gc
 import io
 import marshal
@@ -24,13 +25,15 @@ from typing import Any, NoReturn
 
 from . import _item, _project, _watch, _wire
 from ._preload import preload
-from ._watch import INPUTS, ITEM, WORK
+from ._watch import INPUTS, ITEM, RESULTS, WORK
 
 MAX_LIFTED = 32
 QUOTED_BYTES = 3000
 SCRATCH_FOLDERS = ("/tmp", "/dev/shm")
 # A change in any other folder of `/` would reach the next item.
 UNSHARED = ("tmp", "dev", "proc", ITEM[1:])
+# The calls with `SHM_INFO`, `SEM_INFO` and `MSG_INFO`, and which `int` of each answer is the number in use.
+IPC_COUNTS = [("shmctl", (0, 14), 0), ("semctl", (0, 0, 19), 7), ("msgctl", (0, 12), 0)]
 
 
 def main() -> NoReturn:
@@ -60,9 +63,16 @@ def main_in_test(root: str, folder: str, name: str) -> NoReturn:
         if event in ("os.listdir", "os.scandir") and not isinstance(args[0], int):
             note("listing", os.path.abspath(os.fsdecode(args[0] or ".")))
 
+    def note_miss(_: str, path: str) -> None:
+        note("path", path)
+        # A symlink in an input may lead out of it.
+        for above in Path(path).parents if path.startswith(f"{root}{INPUTS}/") else []:
+            with contextlib.suppress(OSError):
+                note("path", os.path.normpath(above.parent / os.readlink(above) / os.path.relpath(path, above)))
+
     # On a cluster, the sandbox notes these looks near inputs.
     sys.addaudithook(note_listing)
-    _watch.note = lambda _, path: note("path", path)
+    _watch.note = note_miss
     _watch.watch_paths()
     run_batch(root, name)
 
@@ -77,7 +87,7 @@ def run_batch(root: str, name: str | None) -> NoReturn:
     # `native_sdk` in crates/python/src/images.rs turns the collector off, since imports leave little garbage.
     gc.freeze()
     gc.enable()
-    os.mkdir(f"{root}/out")
+    os.mkdir(root + RESULTS)
     first_notes, outcomes = take_notes(root), []
     for index, plain in enumerate(items):
         prepare(root, index, plain)
@@ -87,11 +97,11 @@ def run_batch(root: str, name: str | None) -> NoReturn:
         changed = {it[0] for it in before ^ shared_state()} if before else None
         outcomes.append([*collect(outcome, root, index), first_notes + take_notes(root)])
         if changed:
-            print(f"`{name}` changed /{min(changed)}, so each item runs in a sandbox of its own; use `tempfile`")
+            print(f"`{name}` changed {min(changed)}, so each item runs in a sandbox of its own; use `tempfile`")
             break
         for folder in [root + ITEM, *SCRATCH_FOLDERS * is_watched]:
             empty(folder)
-    Path(f"{root}/out/results").write_bytes(_wire.encode(outcomes)[0])
+    Path(f"{root}{RESULTS}/results").write_bytes(_wire.encode(outcomes)[0])
     errors = [lines for lines, *_ in outcomes if lines and is_strict]
     for lines in errors:
         print(*lines, sep="\n    at ", file=sys.stderr)
@@ -152,8 +162,31 @@ def end_other_processes() -> None:
 def shared_state() -> set[tuple[str, int]]:
     """The sandbox's root is an overlay. The first change below a folder copies that up, which changes its times."""
     folders = [*(it for it in os.listdir("/") if it not in UNSHARED), os.path.dirname(WORK)[1:], WORK[1:]]
-    state = {(it, os.lstat(f"/{it}").st_ctime_ns) for it in folders}
-    return state | {(it[1:], os.lstat(it).st_mode if os.path.lexists(it) else 0) for it in (*SCRATCH_FOLDERS, ITEM)}
+    state = {(f"/{it}", os.lstat(f"/{it}").st_ctime_ns) for it in folders}
+    state |= {(it, os.lstat(it).st_mode if os.path.lexists(it) else 0) for it in (*SCRATCH_FOLDERS, ITEM)}
+    return state | {("System V's shared objects", shared_object_count())}
+
+
+def shared_object_count() -> int:
+    """Segments of memory, sets of semaphores and queues of messages outlive the process that made them."""
+    if not (library := c_library()):
+        # Without `ctypes` nothing tells, so each item counts as having changed them.
+        return time.monotonic_ns()
+    libc, info = library
+    count = 0
+    for call, arguments, field in IPC_COUNTS:
+        getattr(libc, call)(*arguments, info)
+        count += info[field]
+    return count
+
+
+@functools.cache
+def c_library() -> tuple[Any, Any] | None:
+    with contextlib.suppress(ImportError):
+        import ctypes
+
+        return ctypes.CDLL(None), (ctypes.c_int * 16)()
+    return None
 
 
 def empty(folder: str) -> None:
@@ -180,7 +213,7 @@ def collect(outcome: _item.Outcome, root: str, index: int) -> list[Any]:
     If its result is a folder whose files were lifted, it gives their paths and no value.
     """
     lines, value, object_count, made_folders = outcome
-    out, kept = f"{root}{ITEM}/out", f"{root}/out/{index}"
+    out, kept = f"{root}{ITEM}/out", f"{root}{RESULTS}/{index}"
     if lines:
         return [lines, None, None, False]
     if made_folders is not None and not os.path.isdir(out):
@@ -198,7 +231,7 @@ def collect(outcome: _item.Outcome, root: str, index: int) -> list[Any]:
 
 
 def lift_files(out: str, kept: str) -> list[str]:
-    """Moves a few files straight into `/out`, so that the caller lists one folder for the whole batch."""
+    """Moves a few files straight into `RESULTS`, so that the caller lists one folder for the whole batch."""
     levels = list(os.walk(out))
     files = sorted(f"{folder}/{name}" for folder, _, names in levels for name in names)
     has_other = any(

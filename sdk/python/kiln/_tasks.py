@@ -43,6 +43,9 @@ class Function(Generic[T]):
         if kinds & {inspect.Parameter.VAR_POSITIONAL, inspect.Parameter.VAR_KEYWORD}:
             raise TypeError(f"the task `{self.name}` cannot take *args or **kwargs; take a list or a dict")
         self.file_version = None if _project.IS_WASM else file_version(function)
+        if not _project.is_in_task:
+            # A client's script has not reached its own work yet, so its classes are as a task will import them.
+            _values.remember_classes_below(top_folder(function))
         functools.update_wrapper(self, function, updated=())  # type: ignore[arg-type]
 
     @functools.cached_property
@@ -112,8 +115,9 @@ class Function(Generic[T]):
         bound = self.signature.bind_partial()
         for name, it in plain if is_named else zip(names, plain, strict=False):
             bound.arguments[name] = _values.receive(self.place(name), it, self.hint_for_caller(name))
+        states = _values.class_states()
         result = await self.start(bound)
-        return _wire.encode(_values.send(self.place("return"), result, self.hint_for_caller("return")))
+        return _wire.encode(_values.send_result(self.place("return"), result, self.hint_for_caller("return"), states))
 
 
 class TaskFunction(Function[T], Generic[P, T]):
@@ -206,6 +210,12 @@ class NativeFunction(Function[T]):
         from ._native import call_for_each
 
         return await call_for_each(self, items, args, keywords, return_exceptions)
+
+
+def top_folder(function: Callable[..., Any]) -> str:
+    file = Path(inspect.unwrap(function).__code__.co_filename).absolute()
+    depth = function.__module__.count(".") + (file.stem == "__init__")
+    return str(file.parents[min(depth, len(file.parents) - 1)])
 
 
 def file_version(function: Callable[..., Any]) -> tuple[int, int] | None:

@@ -10,6 +10,7 @@ import contextlib
 import dataclasses
 import enum
 import functools
+import sys
 import types
 import typing
 from collections import abc
@@ -35,8 +36,9 @@ ALLOWED = (
 CLASS_STATE = "$class"
 
 hints_of = functools.cache(typing.get_type_hints)
-# In an async task, the attributes of each of the user's dataclasses once its file had been imported.
-imported_classes: dict[type, dict[str, object]] = {}
+ClassStates = dict[type, dict[str, object]]
+# The attributes of each of the user's dataclasses once its file had been imported.
+imported_classes: ClassStates = {}
 
 
 class Misfit(TypeError):
@@ -72,6 +74,11 @@ class FlatInstance(Map):
 def send_argument(place: str, value: Any, hint: Any) -> Any:
     """The same as `send`, with the class attributes that this task has set."""
     return with_place(place, checked, value, lambda it: with_class_state(flatten(it)), hint)
+
+
+def send_result(place: str, value: Any, hint: Any, at_start: ClassStates) -> Any:
+    """The same, with only those that have been set since the task had its arguments."""
+    return with_place(place, checked, value, lambda it: with_class_state(flatten(it), at_start), hint)
 
 
 def send(place: str, value: Any, hint: Any) -> Any:
@@ -116,6 +123,15 @@ def remember_classes(values: abc.Iterable[object]) -> None:
             imported_classes[it] = class_state(it)
 
 
+def remember_classes_below(folder: str) -> None:
+    """Remembers those of the modules that have been imported from a folder, and that are not of installed packages."""
+    for module in list(sys.modules.values()):
+        # Asking a lazy module for an attribute would import it.
+        names = object.__getattribute__(module, "__dict__") if isinstance(module, types.ModuleType) else {}
+        if (file := str(names.get("__file__"))).startswith(folder + "/") and "/site-packages/" not in file:
+            remember_classes(list(names.values()))
+
+
 def class_state(kind: type) -> dict[str, object]:
     """A text for each attribute that could be sent, and any other itself."""
     state = {name: it for base in reversed(kind.__mro__) for name, it in vars(base).items() if name[:2] != "__"}
@@ -125,11 +141,17 @@ def class_state(kind: type) -> dict[str, object]:
     return state
 
 
-def with_class_state(plain: Any) -> Any:
+def class_states() -> ClassStates:
+    return {it: class_state(it) for it in imported_classes}
+
+
+def with_class_state(plain: Any, states: ClassStates = imported_classes) -> Any:
+    """Adds to each dataclass's instance the class attributes that are no longer as in `states`."""
     if not (imported_classes and isinstance(plain, list | tuple)):
         return plain
-    rebuilt: Any = type(plain)(with_class_state(it) for it in plain)
-    if isinstance(plain, FlatInstance) and (former := imported_classes.get(plain.kind)) is not None:
+    rebuilt: Any = type(plain)(with_class_state(it, states) for it in plain)
+    if isinstance(plain, FlatInstance) and plain.kind in imported_classes:
+        former = states.get(plain.kind, imported_classes[plain.kind])
         changed = Map(
             (name, send(f"the class attribute `{name}`", getattr(plain.kind, name), Any))
             for name, it in class_state(plain.kind).items()

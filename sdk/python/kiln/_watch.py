@@ -11,26 +11,30 @@ import os
 import stat
 import sys
 from collections.abc import Callable, Iterator, Sequence
-from importlib.machinery import FileFinder, ModuleSpec, SourceFileLoader
+from importlib.machinery import FileFinder, ModuleSpec, PathFinder, SourceFileLoader
 from types import FrameType
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
+# A task's own folders have names that no machine uses, so that any other absolute path is the user's.
+PROJECT_TOP, WORK_TOP, RESULTS = "/kiln-project", "/kiln-work", "/kiln-results"
 # Where the project's tree is mounted, in both kinds of task. It is deep so that a look above it is noticed.
-MOUNT = "/project/_/_/_/_"
+MOUNT = f"{PROJECT_TOP}/_/_/_/_"
 # A native task has the tree here too, so that Kiln's own looks at it are not taken for the user's.
 NATIVE_MOUNT = "/.kiln-project"
 # A task starts in a folder in here, which stands for the script's folder and for the user's working folder.
-WORK = "/work/_/_"
+WORK = f"{WORK_TOP}/_/_"
 # The inputs that have no path of their own are in a folder for each item. `item` there links to the current one.
-INPUTS = "/in"
+INPUTS = "/kiln-inputs"
 # The current item's `out`, and the objects of its result. No path that an item is given depends on its batch.
-ITEM = "/item"
+ITEM = "/kiln-item"
 # That item's processes add their notes to this file.
 NOTES = f"{ITEM}/notes"
 SDK = f"{NATIVE_MOUNT}/.kiln/sdk"
+# What crates/python/src/home.rs says of the user's machine. A task depends only on the entries that it reads.
+FACTS = f"{MOUNT if sys.platform == 'wasi' else NATIVE_MOUNT}/.kiln-local-paths"
 # These modules look only for what their callers name.
 PLUMBING = """_collections_abc _frozen_importlib _frozen_importlib_external _kiln_boot codecs collections.abc
     configparser fileinput genericpath glob importlib importlib._bootstrap importlib._bootstrap_external importlib.util
@@ -38,7 +42,10 @@ PLUMBING = """_collections_abc _frozen_importlib _frozen_importlib_external _kil
     shutil""".split()
 # These list each folder on `sys.path` for installed packages, and none is ever sent with a project.
 PACKAGE_SCANNERS = ("importlib.metadata", "importlib_metadata", "pkg_resources")
+# These have the user's own values. Each is set when it is first read, so that other tasks' results can be shared.
+USER_VARIABLES = ("LOGNAME", "USER")
 
+unread_names = set(USER_VARIABLES)
 noted: set[str] = set()
 plain_stat = os.stat
 
@@ -52,7 +59,7 @@ def write_note(kind: str, what: str) -> None:
 
 def is_near(path: str) -> bool:
     """Whether an absolute path is in, or just above, the script's folder or the working folder."""
-    return f"{path}/".startswith(("/project/_/", "/work/_/"))
+    return f"{path}/".startswith((f"{PROJECT_TOP}/_/", f"{WORK_TOP}/_/"))
 
 
 def is_a(kind: int, path: str) -> bool:
@@ -81,6 +88,19 @@ def is_users_look(frame: FrameType | None) -> bool:
             return False
         frame = frame.f_back
     return frame is not None and frame.f_code.co_filename.startswith(MOUNT + "/")
+
+
+def kind_of_miss(frame: FrameType | None) -> str:
+    """Tells the user's own look from one that a package makes when it is called, or as it is imported."""
+    if is_users_look(frame):
+        return "path"
+    while frame and not frame.f_code.co_filename.startswith(MOUNT + "/"):
+        name, module = frame.f_code.co_name, str(frame.f_globals.get("__name__"))
+        is_kilns = module.startswith("kiln.") and module not in PLUMBING
+        if name in ("<module>", "_find_spec", "makedirs") or is_kilns:
+            return "import's-path"
+        frame = frame.f_back
+    return "call's-path"
 
 
 class FolderFinder(FileFinder):
@@ -134,15 +154,42 @@ def missed_module(name: str) -> None:
         note("module", name.partition(".")[0])
 
 
+class MimeTypesFinder:
+    """Has `mimetypes` read the tables of the user's machine."""
+
+    def find_spec(self, name: str, path: Sequence[str] | None = None, target: object = None) -> ModuleSpec | None:
+        spec = PathFinder.find_spec(name) if name == "mimetypes" else None
+        if spec:
+            self.loader: Any = spec.loader
+            spec.loader = self  # type: ignore[assignment]
+        return spec
+
+    def create_module(self, spec: ModuleSpec) -> None:
+        return None
+
+    def exec_module(self, module: Any) -> None:
+        module.__loader__ = module.__spec__.loader = self.loader
+        self.loader.exec_module(module)
+        module.knownfiles = [f"{FACTS}/mime.types"]
+
+
 class Environment(os._Environ):  # type: ignore[type-arg]
     def __getitem__(self, key: Any) -> Any:
         try:
             return super().__getitem__(key)
         except KeyError:
-            if is_users_look(sys._getframe()):
-                note("variable", os.fsdecode(key))
-            elif asker(sys._getframe()).partition(".")[0] not in sys.stdlib_module_names:
-                note("package's-variable", os.fsdecode(key))
+            name = os.fsdecode(key)
+            if name in unread_names:
+                unread_names.remove(name)
+                if (value := sent_value(name)) is not None:
+                    os.environ[name] = value
+                    return self[key]
+            # This is the last variable that `getpass` tries before it asks who the sandbox's user is.
+            if name == "USERNAME" and is_getpass(sys._getframe(1).f_back):
+                if value := sent_value("login"):
+                    return value
+            if name not in USER_VARIABLES:
+                note("variable" if is_users_look(sys._getframe()) else "package's-variable", name)
             raise
 
     def __iter__(self) -> Iterator[Any]:
@@ -151,11 +198,15 @@ class Environment(os._Environ):  # type: ignore[type-arg]
         return super().__iter__()
 
 
-def asker(frame: FrameType) -> str:
-    """The module that asked `os` for a variable."""
-    while frame.f_back and frame.f_globals.get("__name__") in ("kiln._watch", "os", "collections.abc"):
-        frame = frame.f_back
-    return str(frame.f_globals.get("__name__"))
+def is_getpass(frame: FrameType | None) -> bool:
+    return frame is not None and frame.f_globals.get("__name__") == "getpass"
+
+
+def sent_value(name: str) -> str | None:
+    if not probe(stat.S_IFREG, f"{FACTS}/{name}"):
+        return None
+    with io.FileIO(f"{FACTS}/{name}") as file:
+        return os.fsdecode(file.read())
 
 
 class Watched:
@@ -191,17 +242,15 @@ def is_scan(path: object, caller: FrameType) -> bool:
 def missed(path: object) -> None:
     if isinstance(path, str | bytes | os.PathLike) and path:
         whole = os.path.abspath(os.fsdecode(path))
-        if is_users_look(sys._getframe()):
-            note("path", whole)
-        elif not is_near(whole):
-            note("package's-path", whole)
+        if (kind := kind_of_miss(sys._getframe())) == "path" or not is_near(whole):
+            note(kind, whole)
 
 
 def install() -> None:
     """Puts the project first on `sys.path`, where a script's folder is, and watches imports and variables."""
     sys.path_hooks.insert(0, FolderFinder)
     sys.path.insert(0, MOUNT)
-    sys.meta_path.append(LastFinder)
+    sys.meta_path[:] = [MimeTypesFinder(), *sys.meta_path, LastFinder]
     os.environ.__class__ = os.environb.__class__ = Environment
 
 

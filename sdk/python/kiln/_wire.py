@@ -98,7 +98,7 @@ def encode_arguments(plain: Any, sends_origins: bool) -> _host.Sent:
 
 
 def decode(received: _host.Received, is_from_task: bool = False) -> Any:
-    """A blob that `is_from_task` may have been found beside other files."""
+    """An object that `is_from_task` may have been found beside other files."""
     reader = Reader(received, is_from_task)
     plain = reader.read()
     if reader.at < len(reader.data):
@@ -226,7 +226,7 @@ class Reader:
             case "$blob" | "$tree":
                 id, kind = self.objects[inner]
                 handle = (Blob, Tree)[kind]._held(id)
-                if self.is_from_task and isinstance(handle, Blob):
+                if self.is_from_task:
                     handle._origin = ELSEWHERE
                 return HandleText(handle) if is_text else handle
             case "$task":

@@ -23,14 +23,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
-from . import _host, _outside, _program, _project, _wire
+from . import _home, _host, _outside, _program, _project, _wire
 from ._client import arguments_from_outside, project_of
 from ._errors import TaskError, report
 from ._loop import new_loop
 from ._native import ENV, PYTHON
 from ._objects import Blob, Content, Symlink, Tree
 from ._tasks import CAPS, Function
-from ._watch import INPUTS, WORK
+from ._watch import INPUTS, RESULTS, WORK
 
 __all__ = ["run"]
 
@@ -47,7 +47,7 @@ def run(function: Function[T], /, *args: Any, published: dict[str, Blob | Tree] 
     """
     if not isinstance(function, Function):
         raise TypeError("`run` takes a function under `@kiln.task`, and then its arguments, as in `run(build, art)`")
-    sent = function.encode(arguments_from_outside(function, args, keywords, lambda it: _program.snapshot(it, True)))
+    sent = function.encode(arguments_from_outside(function, args, keywords, hold))
     job = Job()
 
     async def submit() -> T:
@@ -72,9 +72,18 @@ def run(function: Function[T], /, *args: Any, published: dict[str, Blob | Tree] 
         asyncio._set_running_loop(outer_loop)
         _project.root, _project.is_in_test = former_root, False
         _project.known_trees.clear()
+        _home.facts_in_test.clear()
     if published is not None:
         published.update(top.outputs())
     return result
+
+
+def hold(path: str) -> _outside.Held:
+    """Notes what is beside a file, as `add_arguments` in crates/python/src/home.rs does."""
+    folder, name = os.path.split(path)
+    if os.path.isfile(path) and os.access(folder, os.R_OK):
+        _home.facts_in_test |= {f"given {name}", "listed <", *(f"has </{it}" for it in os.listdir(folder))}
+    return _program.snapshot(path, True)
 
 
 @dataclass
@@ -263,8 +272,8 @@ def run_command(name: str, args: _host.Received) -> _host.Sent:
         command = [sys.executable, "-Pc", START_BATCH, root, str(folder), f"{module}.{function.function.__name__}"]
         ended = subprocess.run(command, input=request, capture_output=True, env=env)
         files = {path: content_of(f"{root}/{path}") for path, _ in inputs_below(root) - before}
-        if os.path.isdir(f"{root}/out"):
-            files["out"] = Tree._held(_outside.copied(_outside.OnDisk(f"{root}/out", True)))
+        if os.path.isdir(root + RESULTS):
+            files[RESULTS[1:]] = Tree._held(_outside.copied(_outside.OnDisk(root + RESULTS, True)))
     streams = [("stdout", Blob.from_bytes(ended.stdout)), ("stderr", Blob.from_bytes(ended.stderr))]
     return _wire.encode(_wire.Map([("code", ended.returncode), *streams, ("files", Tree.from_paths(files))]))
 
