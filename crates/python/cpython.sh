@@ -73,6 +73,33 @@ sed -i -E 's/^#  define Py_C_RECURSION_LIMIT .*/#  define Py_C_RECURSION_LIMIT 1
 sed -i -E 's/^(#define _Py_CHECK_EMSCRIPTEN_SIGNALS_PERIODICALLY\(\))$/\
 extern unsigned steps_to_sample; void sample_backtrace(void);\
 \1 if (--steps_to_sample == 0) sample_backtrace()/' ../source/Include/internal/pycore_emscripten_signal.h
+# Hashes have 64 bits, as on Linux, so `hash` and the order of a set are Linux's. Aligning them to
+# eight bytes would only make each string larger.
+change() { sed -i -E "$2" "../source/$1"; }
+change Include/pyport.h 's/^(#define SIZEOF_PY_U?HASH_T) .*/\1 8/
+  s/^typedef Py_ssize_t (Py_hash_t);/typedef int64_t \1 __attribute__((aligned(4)));/
+  s/^typedef size_t (Py_uhash_t);/typedef uint64_t \1 __attribute__((aligned(4)));/'
+change Include/cpython/pyhash.h 's/(define PyHASH_BITS) 31/\1 61/; s/\(size_t\)1 <</(uint64_t)1 <</'
+change Include/internal/pycore_pyhash.h '/sizeof\(x\) == sizeof\(Py_hash_t\)/d'
+change Objects/setobject.c 's/size_t perturb/Py_uhash_t perturb/'
+change Objects/typeobject.c '/^(slot_tp_hash|wrap_hashfunc)\(/,/^}/ {
+  s/Py_ssize_t h/Py_hash_t h/; s/(PyLong_(As|From))Ssize_t/\1LongLong/ }'
+change Python/bltinmodule.c '/^builtin_hash\(/,/^}/ s/FromSsize_t/FromLongLong/'
+change Python/sysmodule.c 's/FromSsize_t(\(_PyHASH_MODULUS)/FromLongLong\1/'
+change Modules/_randommodule.c 's/FromSize_t\(\(size_t\)hash/FromUnsignedLongLong(hash/'
+# The two numbers are 2**61 - 1, and the inverse of 10 modulo that, in base 10**9.
+change Modules/_decimal/_decimal.c '/^_dec_hash\(/,/^}/ {
+  s/_PyHASH_BITS == 31/_PyHASH_BITS == 61/; s/0, 10, 2, 2,/0, 19, 3, 3,/; s/mpd_qget_ssize/mpd_qget_i64/
+  s/ p_data\[2\] = .*/ p_data[3] = {213693951, 305843009, 2};/
+  s/ inv10_p_data\[2\] = .*/ inv10_p_data[3] = {292324556, 75258708, 2};/ }'
+# In packed data, a `long`, a size and a pointer have 64 bits too.
+change Modules/_struct.c "/^static const formatdef native_table/,/^}/ {
+  s/(\{'[ln]',).*/\1 8, 8, nu_longlong, np_longlong},/
+  s/(\{'[LNP]',).*/\1 8, 8, nu_ulonglong, np_ulonglong},/ }"
+change Modules/arraymodule.c 's/sizeof\(long\)/8/; /^static const struct arraydescr descriptors/,/^}/ {
+  s/ l_/ q_/g; s/ LL_/ QQ_/g }'
+change Objects/memoryobject.c "/^(get_native_fmtchar|(un)?pack_single|unpack_cmp)\(/,/^}/ s/^    switch \((fmt(\[0\])?)\)/\
+    switch (\1 == 'l' || \1 == 'n' ? 'q' : \1 == 'L' || \1 == 'N' || \1 == 'P' ? 'Q' : \1)/"
 clean ../source/configure "${options[@]}" --host=wasm32-wasip1 "--build=$(../source/config.guess)" \
   --with-build-python=../native/python --with-pymalloc --prefix=/python \
   CONFIG_SITE=../source/Tools/wasm/config.site-wasm32-wasi ac_cv_func_memfd_create=no \

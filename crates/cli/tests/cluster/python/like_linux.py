@@ -2,6 +2,11 @@
 
 import array
 import dataclasses
+import datetime
+import decimal
+import fractions
+import itertools
+import math
 import os
 import pickle
 import random
@@ -10,6 +15,8 @@ import struct
 import sys
 import tarfile
 import tempfile
+import time
+import zlib
 from pathlib import Path
 
 import kiln
@@ -26,7 +33,42 @@ def sizes():
         isinstance(numbers[1:], array.array),
         [str(hash(it)) for it in (2**40, -1, True, 2**70, -0.1, (), (3, (-4, 0.5)))],
         [random.Random(it).randrange(1000) for it in seeds],
+        [str(hash(it)) for it in HASHED],
+        [repr(it) for it in {*HASHED, *((n, n / 7) for n in range(50)), *(n << 40 for n in range(50))}],
+        len({2**70, 2.0**70, decimal.Decimal(2**70), fractions.Fraction(2**70)}),
+        [memoryview(bytes(range(16))).cast(it).tolist() for it in "lLnNP"],
+        [numbers.typecode, memoryview(numbers) == memoryview(array.array("Q", numbers))],
+        *dates(),
     ]
+
+
+@dataclasses.dataclass(frozen=True)
+class Cell:
+    x: int
+    y: int
+
+
+HASHED = [Cell(3, 4), frozenset({1, 2}), fractions.Fraction(1, 3), decimal.Decimal("-1.7e-30"), range(9), 1.5 + 2j, "é"]
+
+
+def dates():
+    moments = [(2020, 1, 5, 15, 4, 9, 6, 5, 0), (987, 12, 31, 0, 0, 0, 0, 365, -1), (2027, 1, 1, 12, 59, 61, 4, 1, 0)]
+    flags = ["", *"-_0^#", "^#", "_0", "0-"]
+    for code in "aAbBcCdDeFgGhHIjklmMnpPrRStTuUVwWxXyYZ%":
+        formats = (f"%{flag}{width}{code}" for flag, width in itertools.product(flags, ["", "1", "12"]))
+        text = "|".join(formats)
+        yield [time.strftime(text, it) for it in moments]
+    yield time.strftime("%Ey %Od %s %z %f %q é %", moments[0])
+    yield datetime.datetime(2020, 1, 5, 15).strftime("build %b %-d, %l:%M%P %f")
+
+
+def sines():
+    return zlib.crc32(repr([math.sin(it / 7) for it in range(2000)]).encode())
+
+
+@kiln.task
+async def sines_in_task():
+    return sines()
 
 
 @kiln.task

@@ -100,17 +100,29 @@ fn a_dataclass_is_refused_if_an_attribute_that_is_no_field_would_change() {
 fn an_async_task_has_the_sizes_modes_links_and_arguments_of_plain_python() {
     let (cluster, script) = (Cluster::start(), PROBES.replace("probes.py", "like_linux.py"));
     let result = |call| run(&cluster, &script, call).ok()["result"].take();
-    let mut python = std::process::Command::new("python3");
-    python.args([
-        "-Bc",
-        "import json, runpy, sys; print(json.dumps(runpy.run_path(sys.argv[1])['sizes']()))",
-    ]);
-    python.arg(&script).env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/python"));
-    let plain: Value = serde_json::from_slice(&python.output().unwrap().stdout).unwrap();
-    assert_eq!(result("sizes_in_task"), plain);
+    let (given, plain) = (result("sizes_in_task"), in_plain_python(&script, "sizes"));
+    let [given, plain] = [&given, &plain].map(|it| it.as_array().unwrap());
+    assert_eq!(given.len(), plain.len());
+    given.iter().zip(plain).for_each(|(given, plain)| assert_eq!(given, plain));
     assert_eq!(result("modes"), json!(["engine", "launch"]));
     assert_eq!(result("links"), json!([true, true, true, true]));
     assert_eq!(result("arguments 2"), json!(["2.0", "high@2x[].png"]));
+}
+
+/// An open bug, which `docs/known-issues.md` describes. This passes only while the bug is there.
+#[test]
+fn an_async_tasks_sines_differ_in_their_last_bit() {
+    let (cluster, script) = (Cluster::start(), PROBES.replace("probes.py", "like_linux.py"));
+    let given = run(&cluster, &script, "sines_in_task").ok()["result"].take();
+    assert_ne!(given, in_plain_python(&script, "sines"), "if this is fixed, assert that they agree");
+}
+
+fn in_plain_python(script: &str, function: &str) -> Value {
+    let code = "import json, runpy, sys; print(json.dumps(runpy.run_path(sys.argv[1])[sys.argv[2]]()))";
+    let mut python = std::process::Command::new("python3");
+    python.args(["-Bc", code, script, function]).envs([("PYTHONHASHSEED", "0"), ("TZ", "UTC")]);
+    python.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/python"));
+    serde_json::from_slice(&python.output().unwrap().stdout).unwrap()
 }
 
 /// Each looks for something that is beside the script on this machine, and is named in the error.
