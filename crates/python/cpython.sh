@@ -101,7 +101,7 @@ change Modules/arraymodule.c 's/sizeof\(long\)/8/; /^static const struct arrayde
 change Objects/memoryobject.c "/^(get_native_fmtchar|(un)?pack_single|unpack_cmp)\(/,/^}/ s/^    switch \((fmt(\[0\])?)\)/\
     switch (\1 == 'l' || \1 == 'n' ? 'q' : \1 == 'L' || \1 == 'N' || \1 == 'P' ? 'Q' : \1)/"
 clean ../source/configure "${options[@]}" --host=wasm32-wasip1 "--build=$(../source/config.guess)" \
-  --with-build-python=../native/python --with-pymalloc --prefix=/python \
+  --with-build-python=../native/python --with-pymalloc --prefix=/python --with-hash-algorithm=siphash13 \
   CONFIG_SITE=../source/Tools/wasm/config.site-wasm32-wasi ac_cv_func_memfd_create=no \
   'CC=wasi-clang -B../bin' AR=wasi-ar 'OPT=-DNDEBUG -O3' \
   ZLIB_CFLAGS=-I../zlib ZLIB_LIBS=../zlib/libz.a CPPFLAGS=-I../zlib LDFLAGS=-L../zlib

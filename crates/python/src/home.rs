@@ -194,7 +194,8 @@ impl Home {
                 self.add("named", &path);
                 self.list(&path, &path);
                 let folder = path.ancestors().find(|it| it.is_dir() && it.parent().is_some());
-                folders.extend(folder.filter(|it| it.iter().all(|it| it != "..")).map(Path::to_owned));
+                folders
+                    .extend(folder.filter(|it| it.iter().all(|it| it != "..")).map(Path::to_owned));
             }
         }
         let deepest = folders.iter().filter(|&it| {

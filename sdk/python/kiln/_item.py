@@ -6,6 +6,7 @@ import atexit
 import contextlib
 import gc
 import io
+import itertools
 import marshal
 import os
 import sys
@@ -64,7 +65,7 @@ class OutPath(PosixPath):
 
 def run(name: str, root: str, index: int, plain: Any, result: int) -> NoReturn:
     """Writes its `Outcome` to the descriptor `result`, and exits."""
-    process, modules, descriptors = os.getpid(), set(sys.modules), os.listdir("/proc/self/fd")
+    process, last_module, descriptors = os.getpid(), next(reversed(sys.modules)), os.listdir("/proc/self/fd")
     reseed()
     outcome: Outcome
     try:
@@ -80,14 +81,19 @@ def run(name: str, root: str, index: int, plain: Any, result: int) -> NoReturn:
     if os.getpid() == process:
         with io.FileIO(result, "w", closefd=False) as file:
             file.write(marshal.dumps(outcome))
-    if has_more_to_finish(modules, descriptors):
+    if has_more_to_finish(imported_after(last_module), descriptors):
         sys.exit(0)
     sys.stdout.flush()
     sys.stderr.flush()
     os._exit(0)
 
 
-def has_more_to_finish(modules: set[str], descriptors: list[str]) -> bool:
+def imported_after(module: str) -> list[str]:
+    """A set of all the modules' names would write to each name's page, which a forked process must then copy."""
+    return list(itertools.takewhile(module.__ne__, reversed(sys.modules)))
+
+
+def has_more_to_finish(modules: list[str], descriptors: list[str]) -> bool:
     """Whether the rest of Python's exit could do more than free memory. That takes 20 ms with numpy."""
     # The collector lists only the objects that were made since the fork.
     return (
@@ -95,7 +101,7 @@ def has_more_to_finish(modules: set[str], descriptors: list[str]) -> bool:
         or (sys.stdout, sys.stderr) != (sys.__stdout__, sys.__stderr__)
         or sys.stdout.closed
         or sys.stderr.closed
-        or not all(is_plain(it) or _project.is_own(sys.modules[it]) for it in sys.modules.keys() - modules)
+        or not all(is_plain(it) or _project.is_own(sys.modules[it]) for it in modules)
         or any(has_finalizer(it) for it in gc.get_objects() if hasattr(type(it), "__del__"))
     )
 
@@ -110,11 +116,10 @@ def call(name: str, root: str, index: int, plain: Any) -> Outcome:
     for it in mounted:
         it.open(root, folder)
     os.chdir(folder)
-    modules = set(sys.modules)
+    last_module = next(reversed(sys.modules))
     function = _project.defined(name)
-    for it in sys.modules.keys() - modules:
-        if _project.is_own(sys.modules[it]):
-            _values.remember_classes(vars(sys.modules[it]).values())
+    for module in filter(_project.is_own, [sys.modules[it] for it in imported_after(last_module)]):
+        _values.remember_classes(vars(module).values())
     if not isinstance(function, NativeFunction):
         raise LookupError(f"`{name}` is not a function under `@kiln.task(image=...)`")
     bound = function.whole_signature.bind_partial()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import os
 import re
 from collections.abc import Iterator
@@ -31,13 +32,13 @@ def wrong_looks(
     problems: dict[int | None, str] = {}
     judged: dict[str, str | None] = {}
     # A note has the whole path, where the sandbox has only its start.
-    explained = set[str]()
+    explained, probed = set[str](), set[str]()
     for index, text in enumerate(notes):
         for note in os.fsdecode(text).split("\0")[:-1]:
             kind, _, what = note.partition(" ")
             if note not in judged:
                 judged[note] = _home.problem_with(kind, what)
-                explained.update(starts_of(what) if kind in ("path", "call's-path", "import") else [])
+                (probed if kind == "import's-path" else explained).update(starts_of(what))
             problem = judged[note] or (kind == "path" and missed_neighbour(inputs[index], index, what, "path"))
             if problem:
                 problems.setdefault(index, problem)
@@ -52,7 +53,9 @@ def wrong_looks(
         is_judged = is_near(path) and not (owner is not None and inside)
         is_explained = path in explained and not is_near(path)
         if path.split("/")[1] in system_tops:
-            problem = _home.problem_with("listing" if kind == "listing" else "program's-path", path)
+            # Python's own miss on the way to some other file says nothing about what is at this path.
+            missed = "import's-path" if is_explained or path in probed else "program's-path"
+            problem = _home.problem_with("listing" if kind == "listing" else missed, path)
         elif path.startswith(INPUTS) or is_explained or (kind == "listing" and not is_judged):
             problem = None
         else:
@@ -90,7 +93,7 @@ def is_traced(it: Mounted) -> bool:
 
 
 def starts_of(path: str) -> list[str]:
-    return ["/".join(path.split("/")[:end]) for end in (2, 3)]
+    return list(itertools.accumulate(path.split("/"), "{}/{}".format))
 
 
 def missed_neighbour(inputs: list[Mounted], index: int, path: str, kind: str) -> str | None:

@@ -50,6 +50,8 @@ def main() -> NoReturn:
 
 def main_in_test(root: str, folder: str, name: str) -> NoReturn:
     """`root` is a folder that stands for `/`, and `folder` is the one from which the task `name` is imported."""
+    from ._tracer import trace_descendants
+
     _project.root = folder
     os.mkdir(root + ITEM)
     os.environ["TMPDIR"] = f"{root}{ITEM}/tmp"
@@ -59,20 +61,18 @@ def main_in_test(root: str, folder: str, name: str) -> NoReturn:
             with io.FileIO(root + _watch.NOTES, "a") as file:
                 file.write(os.fsencode(f"{kind} {path.removeprefix(root)}\0"))
 
+    def note_look(kind: str, path: str) -> None:
+        # A Python that the item starts lists that folder for its imports, which it does not do on a cluster.
+        if not (kind == "listing" and os.path.dirname(path) == root + WORK):
+            note(kind, path)
+
     def note_listing(event: str, args: tuple[Any, ...]) -> None:
         if event in ("os.listdir", "os.scandir") and not isinstance(args[0], int):
             note("listing", os.path.abspath(os.fsdecode(args[0] or ".")))
 
-    def note_miss(_: str, path: str) -> None:
-        note("path", path)
-        # A symlink in an input may lead out of it.
-        for above in Path(path).parents if path.startswith(f"{root}{INPUTS}/") else []:
-            with contextlib.suppress(OSError):
-                note("path", os.path.normpath(above.parent / os.readlink(above) / os.path.relpath(path, above)))
-
-    # On a cluster, the sandbox notes these looks near inputs.
+    trace_descendants(note_look)
     sys.addaudithook(note_listing)
-    _watch.note = note_miss
+    _watch.note = lambda kind, path: note(kind, path) if kind == "path" else None
     _watch.watch_paths()
     run_batch(root, name)
 

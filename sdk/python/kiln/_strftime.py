@@ -49,5 +49,5 @@ def converted(conversion: re.Match[str], moment: Any) -> str:
 
 def name_of(code: str, moment: Any) -> str:
     if code == "Z":
-        return getattr(moment, "tm_zone", None) or "UTC" * (moment[8] >= 0)
+        return getattr(moment, "tm_zone", None) or ("UTC" if moment[8] >= 0 else "")
     return plain_strftime("%p" if code == "P" else f"%{code}", moment)

@@ -191,7 +191,8 @@ async fn store_code(
     let files = project.files.iter().map(|(path, it)| (path.clone(), Part::Bytes(it.clone())));
     let facts = project.home.names().map(|it| (Path::new(LOCAL_PATHS).join(it), Part::Mark));
     let whole = project.home.files.iter();
-    let whole = whole.map(|(name, it)| (Path::new(LOCAL_PATHS).join(name), Part::Bytes(it.clone())));
+    let whole =
+        whole.map(|(name, it)| (Path::new(LOCAL_PATHS).join(name), Part::Bytes(it.clone())));
     let parts = files.chain(facts).chain(whole).chain(more);
     store_tree(client, &format!("code of {}.py", project.module), parts).await
 }

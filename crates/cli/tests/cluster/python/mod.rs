@@ -114,11 +114,16 @@ fn an_async_task_has_the_sizes_modes_links_and_arguments_of_plain_python() {
 fn an_async_tasks_sines_differ_in_their_last_bit() {
     let (cluster, script) = (Cluster::start(), PROBES.replace("probes.py", "like_linux.py"));
     let given = run(&cluster, &script, "sines_in_task").ok()["result"].take();
-    assert_ne!(given, in_plain_python(&script, "sines"), "if this is fixed, assert that they agree");
+    assert_ne!(
+        given,
+        in_plain_python(&script, "sines"),
+        "if this is fixed, assert that they agree"
+    );
 }
 
 fn in_plain_python(script: &str, function: &str) -> Value {
-    let code = "import json, runpy, sys; print(json.dumps(runpy.run_path(sys.argv[1])[sys.argv[2]]()))";
+    let code =
+        "import json, runpy, sys; print(json.dumps(runpy.run_path(sys.argv[1])[sys.argv[2]]()))";
     let mut python = std::process::Command::new("python3");
     python.args(["-Bc", code, script, function]).envs([("PYTHONHASHSEED", "0"), ("TZ", "UTC")]);
     python.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/python"));

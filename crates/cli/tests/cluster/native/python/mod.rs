@@ -2,6 +2,7 @@
 
 mod differential;
 mod images;
+mod surroundings;
 
 use std::{
     fs,
@@ -172,9 +173,7 @@ fn a_native_task_cannot_miss_a_file_beside_its_script() {
 #[test]
 fn a_native_task_cannot_miss_a_file_beside_its_input() {
     let cluster = start("--nodes 1");
-    words("a/a.txt a/a.json b/b.txt")
-        .iter()
-        .for_each(|it| _ = cluster.write(&format!("texts/{it}"), ""));
+    texts_with_settings(&cluster);
     let run = |call: &str| run(&cluster, &format!("{HERE}/sidecars.py"), call);
     for how in ["true here", "false here", "false above", "false below", "false renamed"] {
         let said = run(&format!("outcomes {} {how}", cluster.path("texts"))).ok()["result"].take();
@@ -191,6 +190,33 @@ fn a_native_task_cannot_miss_a_file_beside_its_input() {
 }
 
 #[test]
+fn a_native_task_cannot_miss_a_file_beside_a_tree_or_a_blob() {
+    let cluster = start("--nodes 1");
+    let texts = texts_with_settings(&cluster);
+    for by_program in [false, true] {
+        run(
+            &cluster,
+            &format!("{HERE}/sidecars.py"),
+            &format!("beside_unnamed {texts} {by_program}"),
+        )
+        .ok();
+    }
+    let test = "import kiln, sidecars, sys\n\
+        for it in False, True: kiln.testing.run(sidecars.beside_unnamed, sys.argv[1], it)\n\
+        assert not kiln.testing.run(sidecars.has_settings, sys.argv[1] + '/b/b.txt', False)\n\
+        try: sys.exit(f\"{kiln.testing.run(sidecars.has_settings, sys.argv[1] + '/a/a.txt', False)}\")\n\
+        except kiln.TaskError as error: assert 'missed `a.json`' in str(error), error";
+    python(&cluster, HERE, "".as_ref(), &["-c", test, &texts]);
+}
+
+fn texts_with_settings(cluster: &Cluster) -> String {
+    for it in words("a/a.txt a/a.json b/b.txt") {
+        cluster.write(&format!("texts/{it}"), "");
+    }
+    cluster.path("texts")
+}
+
+#[test]
 fn an_item_sees_nothing_that_another_changed() {
     let cluster = start("--nodes 1");
     let run =
@@ -200,7 +226,7 @@ fn an_item_sees_nothing_that_another_changed() {
         /tmp/count /tmp/tmp_count/a /tmp/.cache/count /dev/shm/count";
     assert_eq!(run(&format!("counts {}", words(places).join(","))), json!({}));
     assert_eq!(starts(&cluster, "neighbours.count"), 15, "none of those ends a batch");
-    assert_eq!(run("counts /var/tmp/count,/etc/count,script"), json!({}));
+    assert_eq!(run("counts /var/tmp/count,/etc/count,script,shmget,semget,msgget"), json!({}));
     assert_eq!(run("draws"), 6);
 }
 
@@ -211,7 +237,9 @@ fn native_tasks_get_their_arguments_and_give_their_outputs_as_in_plain_python() 
         run(&cluster, &script, task).ok();
     }
     let test = "import kiln, plain as it\n\
-        for task in (it.arguments, it.outputs, it.late_outputs, it.misplaced_outputs): kiln.testing.run(task)";
+        for task in (it.arguments, it.outputs, it.late_outputs, it.misplaced_outputs): kiln.testing.run(task)\n\
+        it.Texture.quality = 'set by the client'\n\
+        assert kiln.connect().submit(it.describe, it.Texture('a')).result().startswith('set by the client')";
     python(&cluster, HERE, "".as_ref(), &["-c", test]);
 }
 
@@ -259,6 +287,12 @@ fn both_kinds_of_task_follow_sys_path_and_fail_if_they_miss_what_this_machine_ha
         for (it, name) in [
             ("os.getenv('QUALITY')", "`QUALITY`"),
             ("eval('__import__(\"os\").getenv(it)', {'it': 'QUALITY'})", "`QUALITY`"),
+            (
+                "__import__('collections').ChainMap(os.environ, {}).get('quality'.upper())",
+                "`QUALITY`",
+            ),
+            ("__import__('string').Template('$QUALITY').safe_substitute(os.environ)", "`QUALITY`"),
+            ("__import__('zipfile').is_zipfile('/etc/' + 'group')", "/etc/group"),
             ("dict(os.environ).get('QUALITY')", "went through `os.environ`"),
             ("os.path.exists(STUDIO + '/local_settings.py')", "local_settings.py"),
             ("open('/etc/' + 'group').read()", "/etc/group"),
@@ -309,18 +343,6 @@ fn an_async_task_sees_what_a_skipped_package_that_is_all_python_did_to_the_stand
 #[test]
 fn an_async_task_misses_what_a_skipped_package_with_native_code_does_to_the_standard_library() {
     assert_eq!(level_after_importing("fast.so"), 30, "if this is fixed, make it an ordinary test");
-}
-
-/// An open bug too.
-#[test]
-fn a_task_takes_a_variable_for_unset_if_only_a_package_knows_its_name() {
-    let cluster = start("--nodes 1");
-    let source = "import os, kiln\n@kiln.task\nasync def f(): return eval('os.getenv(name, \"low\")', {'os': os, 'name': 'quality'.upper()})";
-    let script = cluster.write("job.py", source);
-    prepare(&script);
-    let mut command = cluster.command(&["run", &script, "f", "--json"]);
-    let result = Running::start(command.env("QUALITY", "high")).ok()["result"].take();
-    assert_eq!(result, "low", "if this is fixed, make it an ordinary test");
 }
 
 /// The root logger's level in an async task, after a skipped import of a package that sets it and has this file.

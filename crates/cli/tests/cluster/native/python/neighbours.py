@@ -59,6 +59,11 @@ def count(place: str) -> int:
             return grown(logging.root.filters)
         case "umask":
             return int(os.umask(0o077) == 0o022)
+        case "shmget" | "semget" | "msgget":
+            import ctypes
+
+            # These flags make it only if it does not exist.
+            return int(getattr(ctypes.CDLL(None), place)(7, *[1] * (place != "msgget"), 0o3600) >= 0)
         case "late":
             import parents
 

@@ -39,6 +39,17 @@ def describe(texture: Texture, platform: str = sys.platform, scale: float = 1.5)
 
 
 @kiln.task(image="plain")
+def graded(quality: str) -> Texture:
+    Texture.quality = quality
+    return Texture("stone")
+
+
+@kiln.task
+async def graded_async(quality: str) -> Texture:
+    return graded.function(quality)
+
+
+@kiln.task(image="plain")
 def rewrite(text: kiln.File, tree: kiln.Tree) -> bytes:
     Path(text.path).write_text("changed")
     try:
@@ -51,9 +62,10 @@ def rewrite(text: kiln.File, tree: kiln.Tree) -> bytes:
 async def arguments() -> None:
     assert await describe(Texture("stone"), scale=2) == "low linux 2 2.2"
     assert await rewrite(file("a", b"given"), kiln.Tree.from_paths({"a": file("a")})) == b"given"
-    if sys.platform == "wasi":
-        Texture.quality = "high"
-        assert await describe(Texture("stone")) == "high linux 1.5 2.2"
+    Texture.quality = "high"
+    assert await describe(Texture("stone")) == "high linux 1.5 2.2"
+    for child, quality in (graded, "native"), (graded_async, "async"):
+        assert (await child(quality)).quality == quality
 
 
 @kiln.task(image="plain")
