@@ -17,13 +17,22 @@ Modes are shown and kept, but not enforced: a task can write a file that it has 
 
 A 64-bit interpreter needs `wasm64`. WASI preview 1 has 32-bit pointers in its calls, and so does the component model as Kiln's guests use it. So the C library and every host call would need a second form. That was not tried.
 
-| What differs | Now |
+The first fix wrapped `hash`, `struct` and `array` in Python. It knew the hashes of three types, and could not reach a set's order or `memoryview`. I had written that `Py_hash_t` is the size of a pointer throughout CPython, but that is one `typedef` and about fifteen lines that assume it. Clang's `-Wshorten-64-to-32` and a search for conversions to and from `int` found them.
+So `cpython.sh` now changes those lines, and the tables of `struct`, `array` and `memoryview`, and the wrappers are gone. A cross-build also hashes strings with FNV unless it is told to use SipHash. The module grew from 20.7 to 21.2 MB, and a task still fits in 23 MiB.
+
+`sys.maxsize` is Linux's only for the user's code, and passing that to C raises. Setting it for everyone would break `gzip`, which does so.
+
+## The last bit of a sine
+
+This stays, because Linux has no one answer to give. glibc chooses its code by the processor. On one machine with glibc 2.36, hiding the fused multiply-add with `GLIBC_TUNABLES` changed 137 of 200,000 values of `sin(i / 7)`, and 168 of `(i / 255) ** 2.2`.
+
+| Option | Why not |
 |---|---|
-| `struct`'s and `array`'s native `l`, `L`, `n`, `N` and `P` | They become `q` and `Q`, which have Linux's size and alignment. An array's `typecode` then says `Q`. |
-| `hash()` of a number or a tuple, and a float as a seed | They follow Linux's rules, except inside a `__hash__` method, which must agree with C. |
-| `sys.maxsize` | The user's code gets Linux's. Passing that to C raises. Setting it for everyone would break `gzip`, which does so. |
-| The order of a set of tuples, floats or large ints | **Stays.** `Py_hash_t` is the size of a pointer throughout CPython, and sets index by it in C. The order is the same in every attempt. |
-| `memoryview.cast("L")` | **Stays.** It is a method of a built-in type, so it needs a patch to CPython. |
+| Round correctly | With 40 digits of `decimal`, 34 of 40,000 powers still differed from glibc's. |
+| Compile glibc's functions | They would match one version on one kind of processor, and their licence is the LGPL. |
+| Raise from these functions | That refuses `x ** 0.5` and `random.gauss`. |
+
+Test: `an_async_tasks_sines_differ_in_their_last_bit`.
 
 ## A skipped import's effects
 

@@ -22,8 +22,8 @@ SCRATCH_ADVICE = f"{ADVICE}; for scratch files use `tempfile`"
 OWN_FOLDERS = ("/dev/", "/proc/", "/sys/", "/var/tmp/", f"{INPUTS}/", f"{ITEM}/", "/python/", "/venv/", "/bin/")
 # Programs look in these for their own optional files.
 SYSTEM_FOLDERS = "bin dev etc gnu home lib lib32 lib64 libx32 nix opt proc root run sbin snap sys tmp usr var".split()
-# The C library looks here in every process, and the image has all that it needs.
-C_LIBRARY = re.compile(r"/usr/(lib.*|share|share/locale.*)")
+# The C library looks here for shared libraries and locales, and the image has all that it needs.
+C_LIBRARY = re.compile(r".*/lib(64)?|/usr/(lib.*|share|share/locale.*)")
 # A package works without its cache, and has time zones of its own.
 DISPENSABLE = re.compile(r"/tmp/\.cache(/.*)?|.*/zoneinfo(/.*)?")
 # These say where a process runs: its terminal, screen, locale, processors, folders and Python. A task has its own.
@@ -109,7 +109,7 @@ def problem_with(kind: str, what: str) -> str | None:
             return f"a package that the task called looked for `{what}`, which may be on your machine. {SCRATCH_ADVICE}"
         case "call's-path" | "import's-path" if is_fact("named", what):
             return f"the task looked for `{what}`, which is on your machine. {SCRATCH_ADVICE}"
-        case "program's-path" if not C_LIBRARY.fullmatch(what) and (is_fact("named", what) or is_in_named(what)):
+        case "program's-path" if is_fact("named", what) or (is_in_named(what) and not C_LIBRARY.fullmatch(what)):
             return f"the task looked for `{what}`, which is on your machine. {SCRATCH_ADVICE}"
         case "start" if what[1:] not in SYSTEM_FOLDERS and is_fact("has", what):
             return f"the task looked for something in `{what}`, which is on your machine. {SCRATCH_ADVICE}"

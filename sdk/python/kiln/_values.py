@@ -17,6 +17,7 @@ from collections import abc
 from pathlib import Path, PurePath
 from typing import Any
 
+from . import _project
 from ._objects import Blob, File, Object, Tree
 from ._wire import HandleText, Map, Mounted
 
@@ -147,9 +148,14 @@ def class_states() -> ClassStates:
 
 def with_class_state(plain: Any, states: ClassStates = imported_classes) -> Any:
     """Adds to each dataclass's instance the class attributes that are no longer as in `states`."""
-    if not (imported_classes and isinstance(plain, list | tuple)):
+    if not (isinstance(plain, list | tuple) and (imported_classes or not _project.is_in_task)):
         return plain
     rebuilt: Any = type(plain)(with_class_state(it, states) for it in plain)
+    if isinstance(plain, FlatInstance) and not (plain.kind in imported_classes or _project.is_in_task):
+        # The client defined it after its last task, so any simple attribute may have been set since.
+        fields, state = dict(plain), class_state(plain.kind).items()
+        kept = (it for it in state if it[0] in fields or type(getattr(plain.kind, it[0], ...)) not in SCALARS)
+        imported_classes[plain.kind] = dict(kept)
     if isinstance(plain, FlatInstance) and plain.kind in imported_classes:
         former = states.get(plain.kind, imported_classes[plain.kind])
         changed = Map(

@@ -238,7 +238,8 @@ fn native_tasks_get_their_arguments_and_give_their_outputs_as_in_plain_python() 
     }
     let test = "import kiln, plain as it\n\
         for task in (it.arguments, it.outputs, it.late_outputs, it.misplaced_outputs): kiln.testing.run(task)\n\
-        it.Texture.quality = 'set by the client'\n\
+        it.Texture.quality, it.Late.level = 'set by the client', 2\n\
+        assert kiln.connect().submit(it.level_of, it.Late()).result() == 2\n\
         assert kiln.connect().submit(it.describe, it.Texture('a')).result().startswith('set by the client')";
     python(&cluster, HERE, "".as_ref(), &["-c", test]);
 }

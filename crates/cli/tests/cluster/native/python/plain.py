@@ -198,3 +198,13 @@ def fail(crashes: bool) -> None:
 @kiln.task(**PARENT)
 async def retried(crashes: bool, in_batch: bool) -> None:
     await error_of(fail.map([False, True]) if in_batch else fail(crashes))
+
+
+@kiln.task
+async def level_of(it: "Late") -> int:
+    return it.level
+
+
+@dataclasses.dataclass
+class Late:
+    level = 1
