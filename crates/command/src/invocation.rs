@@ -69,6 +69,10 @@ pub struct Settings<B> {
     /// Whether a WASI command that is a whole job may be reused although it read a clock or drew random bytes.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub repeats_luck: bool,
+    /// Whether a task has spawned it without saying if it may be reused. Its result is then reused only if it
+    /// surely owes nothing to the clock or to chance. Its parent's node [sets this](Invocation::unasked).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unasked: bool,
     /// Whether its author declares that any run on the same inputs will do, for any user. As an
     /// argument this is in the reuse key, so only those who declare it share a result.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -94,6 +98,7 @@ impl<B> Default for Settings<B> {
             keeps_tmp: false,
             lists_times: false,
             repeats_luck: false,
+            unasked: false,
             shared: false,
             hard_links: None,
         }
@@ -115,6 +120,21 @@ pub(crate) struct Encoded {
 }
 
 impl Invocation {
+    /// The same arguments with [`Settings::unasked`]. They then have another reuse key, so the command cannot get
+    /// a result that somebody asked to keep. It is `None` if they are not a command's, or would not fit.
+    pub fn unasked(payload: &Payload) -> Option<Payload> {
+        let Encoded { args, env, stdin, mounts, withholds_stdin, times, settings } =
+            rmp_serde::from_slice(&payload.value).ok()?;
+        // To declare a command shared is to ask.
+        if settings.shared {
+            return Some(payload.clone());
+        }
+        let settings = Settings { unasked: true, ..settings };
+        let all = (args, env, stdin, mounts, withholds_stdin, times, settings);
+        let value = rmp_serde::to_vec_named(&all).ok()?.into();
+        Some(Payload { value, ..payload.clone() }).filter(|it| it.check_size().is_ok())
+    }
+
     /// Decodes a spec's arguments, and checks that each object is of the kind that it must be.
     pub fn decode(payload: &Payload) -> Result<Self, Failure> {
         let Encoded { args, env, stdin, mounts, withholds_stdin, times, settings } =
@@ -157,6 +177,7 @@ impl Invocation {
                 keeps_tmp: settings.keeps_tmp,
                 lists_times: settings.lists_times,
                 repeats_luck: settings.repeats_luck,
+                unasked: settings.unasked,
                 shared: settings.shared,
                 hard_links: list(settings.hard_links)?,
             },

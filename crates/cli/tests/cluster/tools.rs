@@ -272,9 +272,23 @@ fn a_map_that_seeds_itself_costs_a_task_no_reuse() {
     assert_eq!(report["tasks_reused"], 1, "it ran again");
 }
 
-/// This is an open bug: see journal/bugs/tasks-command-repeats-its-date-and-ids.md.
 #[test]
-#[should_panic(expected = "it drew the same bytes")]
+fn a_tasks_command_repeats_its_draws_only_if_the_task_asks_for_reuse() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(cluster.client());
+    let distinct_draws = |asks| {
+        let draws = [(); 2].map(|()| {
+            let drawn = cluster.kiln(&["run", &*TASKS, "draw_twice", &TOOL, asks]).ok();
+            runtime.block_on(await_records(&client));
+            [0, 1].map(|it| drawn["result"][it].to_string())
+        });
+        std::collections::BTreeSet::from_iter(draws.concat()).len()
+    };
+    assert_eq!(["true", "false"].map(distinct_draws), [1, 4]);
+}
+
+#[test]
 fn a_tasks_command_draws_new_bytes_in_each_job() {
     let cluster = Cluster::start_with("--nodes 1");
     cluster.write("src/a", "text");

@@ -124,8 +124,9 @@ impl Guest {
         let is_compile = known.is_some_and(|it| it.is_compile());
         self.randomness.is_harmless = settings.shared || is_compile;
         self.wasi.must_be_undated = is_compile && !settings.shared && !settings.repeats_luck;
-        self.wasi.must_be_fresh =
-            self.host.task().is_root() && !self.randomness.is_harmless && !settings.repeats_luck;
+        self.randomness.is_unasked = settings.unasked && !self.randomness.is_harmless;
+        let is_unasked = settings.unasked || self.host.task().is_root() && !settings.repeats_luck;
+        self.wasi.must_be_fresh = is_unasked && !self.randomness.is_harmless;
         env.extend(self.strings(settings.more_env).await?);
         for (path, index) in &mounts {
             check_mount(path, spec.args.objects[*index as usize].handle)

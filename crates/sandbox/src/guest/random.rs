@@ -18,6 +18,8 @@ pub(super) struct Randomness {
     stream: Option<OutputReader>,
     /// Whether it is a program, such as a compiler, whose result is known to owe nothing to chance.
     pub(super) is_harmless: bool,
+    /// Whether it is a task's command whose draws nobody has asked to have repeated, even within its job.
+    pub(super) is_unasked: bool,
 }
 
 impl Randomness {
@@ -105,7 +107,7 @@ impl Guest {
     }
 
     fn may_share_result(&self) -> bool {
-        self.spec.options.cache && self.host.job_reuses()
+        self.spec.options.cache && self.host.job_reuses() && !self.randomness.is_unasked
     }
 }
 

@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use kiln_command::Invocation;
 use kiln_types::{
     Cap, Estimate, Failure, HANDLE_BYTES, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, Manifest,
-    NAMED_OBJECTS, Object, ObjectKind, Options, Outcome, Payload, Read, Refusal, Spec,
+    NAMED_OBJECTS, Object, ObjectKind, Options, Outcome, Payload, Read, Refusal, Rules, Spec,
 };
 use wasmtime::Result;
 
@@ -139,6 +140,13 @@ impl Guest {
         }
         spec.paths = self.paths_of(&child.args.objects);
         spec.options = overridden(spec.options, &child)?;
+        // An older job's parent must spawn the children that its history has.
+        if manifest.is_command() && child.cache.is_none() && self.host.job_rules() >= Rules::Format14 {
+            match Invocation::unasked(&spec.args) {
+                Some(args) => spec.args = args,
+                None => spec.options.cache = false,
+            }
+        }
         let hints = child.reads.iter().filter_map(|hint| read_hint(&spec, hint));
         spec.reads = hints.take(MAX_READ_HINTS).collect();
         Ok(spec.check(self.spec.grantable()).map(|()| spec))

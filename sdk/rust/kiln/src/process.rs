@@ -302,8 +302,9 @@ impl Command {
     }
 
     /// Returns the program's task as a [`Call`], so that its limits or labels can be changed before
-    /// it is spawned. Its result is reused while all that it read is unchanged, unless
-    /// [`Call::cache`] forbids that.
+    /// it is spawned. Its result is reused while all that it read is unchanged, if Kiln can tell that it
+    /// owes nothing to the clock or to chance. Give [`Call::cache`] `true` to reuse it regardless, or `false`
+    /// never to.
     pub fn call(&self) -> Call<Output> {
         self.call_for()
     }

@@ -7,7 +7,8 @@ use kiln::{
 
 #[kiln::task(caps(spawn), grants(read, write, clock), cache, memory = "16 MiB")]
 async fn run_command(tool: Blob, steps: Vec<String>, input: Blob, sources: Tree) -> Result<Output> {
-    Command::new(tool).arg0("tool").args(steps).stdin(input).mount("/src", sources).output().await
+    let mut command = Command::new(tool);
+    command.arg0("tool").args(steps).stdin(input).mount("/src", sources).call().cache(true).await
 }
 
 #[kiln::task(caps(spawn), grants(read, write, native), cache, memory = "16 MiB")]
@@ -16,6 +17,7 @@ async fn run_shell(image: Tree, script: String, input: Blob, sources: Tree) -> R
         .args(["-c", &script])
         .stdin(input)
         .mount("/src", sources)
-        .output()
+        .call()
+        .cache(true)
         .await
 }

@@ -122,6 +122,16 @@ async fn run_all(
     try_join_all(scripts.iter().map(run)).await
 }
 
+/// Has the tool draw a number twice, and gives what it printed. With `asks`, it says that the results may be reused.
+#[kiln::task(caps(spawn, read, write), cache)]
+async fn draw_twice(tool: Blob, asks: bool) -> Result<(Vec<u8>, Vec<u8>)> {
+    let draw = async || {
+        let call = Command::new(tool).arg("random").call();
+        if asks { call.cache(true) } else { call }.await?.stdout.bytes().await
+    };
+    Ok((draw().await?, draw().await?))
+}
+
 /// What a native command did.
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Report {

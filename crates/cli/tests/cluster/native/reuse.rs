@@ -93,6 +93,22 @@ fn a_cold_node_fetches_the_files_that_the_last_run_found_before_they_are_asked_f
 }
 
 #[test]
+fn a_tasks_native_command_is_reused_unasked_only_if_its_programs_are_known_to_be_steady() {
+    let farm = Farm::start("--nodes 1");
+    farm.cluster.write("src/a", "a");
+    let script = farm.cluster.write("src/cat", "#!/bin/sh\necho $$");
+    fs::set_permissions(script, fs::Permissions::from_mode(0o755)).unwrap();
+    for (script, run_count) in [("cat a", 1), ("echo $$", 2), ("read b <a; :", 2), ("./cat a", 2)] {
+        let before = starts(&farm.cluster, "sh");
+        for _ in 0..2 {
+            farm.task(&[], "run_native", script).ok();
+            farm.await_records();
+        }
+        assert_eq!(starts(&farm.cluster, "sh") - before, run_count, "{script}");
+    }
+}
+
+#[test]
 fn a_cached_parent_depends_on_what_its_command_saw_and_a_failure_is_never_reused() {
     let mut farm = Farm::start("--nodes 1");
     let mut run = |changed, script| {

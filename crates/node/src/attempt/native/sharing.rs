@@ -14,28 +14,32 @@ pub(super) async fn restrict(
     command: &Command,
     reached: &Reached,
 ) -> Result<(), NoResult> {
-    if Invocation::decode(&spec.args)?.settings.shared && !reached.has_drawn {
+    let settings = Invocation::decode(&spec.args)?.settings;
+    if settings.shared && !reached.has_drawn {
         return Ok(());
     }
     let known = Known::command(&command.args).filter(Known::is_repeatable);
-    let compile = known.filter(Known::is_compile);
+    let is_compile = known.as_ref().is_some_and(Known::is_compile);
     // A path that no word spells out can get to `/dev` only by a symlink, or by a pattern in `/`.
     let may_have_drawn = reached.symlinks.iter().any(|it| Known::may_lead_to_chance(&it.1))
-        || reached.has_listed_root && compile.is_none();
+        || reached.has_listed_root && !is_compile;
     // A compile is reused without anybody's asking, so it must not hold the date.
-    if compile.is_some() && reached.has_sought_time_zone {
+    if (is_compile || settings.unasked) && reached.has_sought_time_zone {
         host.taint();
     }
-    let is_anybodys = match compile.filter(|_| !may_have_drawn && !reached.has_drawn) {
-        Some(compile) => toolchain::is_real(host, command, &compile, reached).await?,
+    let is_judged = (is_compile || settings.unasked) && !may_have_drawn && !reached.has_drawn;
+    let is_steady = match known.filter(|_| is_judged) {
+        Some(known) => toolchain::is_real(host, command, &known, reached).await?,
         None => false,
     };
-    if !is_anybodys {
+    if !(is_steady && is_compile) {
         host.keep_private();
-        // A build asks for reuse because of a step's words, and not because its user did.
-        if !spec.options.cache || reached.has_drawn || may_have_drawn && command.lists_observed {
-            host.taint();
-        }
+    }
+    // A build asks for reuse because of a step's words, and not because its user did.
+    let is_asked =
+        spec.options.cache && !settings.unasked && !(may_have_drawn && command.lists_observed);
+    if !is_steady && (!is_asked || reached.has_drawn) {
+        host.taint();
     }
     Ok(())
 }
