@@ -16,8 +16,10 @@
 
 **Cost.** Outside `kiln ninja`, a compile by nasm or behind ccache is never reused, nor is one that uses the macros with `SOURCE_DATE_EPOCH`. The sandbox's version is raised, so every native command runs once more.
 
-**What is left.** No lookup is seen if the image has no `/etc` at all, or if `TZ` names a file elsewhere. Taking a missing `/etc` for a sign would end all reuse in such an image, since the loader looks there too.
+**The first fix missed** an image with no `/etc`, where the lookup stops early, and a `TZ` that names a file elsewhere. Taking a missing `/etc` for a sign would have ended all reuse in such an image, since the loader looks there too.
+Pointing `TZ` at a marker would have changed the time that is written. So the view works out where the command would look, and shows a compile each missing folder on the way as an empty one.
+Musl reads no file for `TZ=UTC`, and a shell can set `TZ` itself. Such compiles are not reused.
 
 **`-march=native`** is no fault of reuse. A result is kept for each set of labels and processor models, so a reused one is what a new run on some permitted node would give. The flag means the machine that compiles, and a label chooses that machine.
 
-**Test.** `a_compile_that_writes_the_date_is_not_reused` and `a_compile_that_reads_the_clock_is_not_reused`.
+**Tests.** `a_compile_that_writes_the_date_is_not_reused`, `a_compile_that_writes_the_date_is_not_reused_though_the_folder_of_its_zone_is_missing` and `a_compile_that_reads_the_clock_is_not_reused`.

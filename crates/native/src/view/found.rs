@@ -13,6 +13,7 @@ use super::{
     Halt, INDEX_BITS, ROOT,
     hard_links::PlacedTable,
     layout::{Layout, Terms},
+    time_zone::TimeZone,
     wire::{Attributes, Listed},
 };
 use crate::copied_up::Fragile;
@@ -35,8 +36,7 @@ pub(crate) struct Found {
     pub(super) umask: Option<u32>,
     /// Whether process 1 has finished opening a standard input that is withheld.
     pub(super) is_stdin_open: bool,
-    /// Whether it has looked for the time zone.
-    pub(super) has_sought_time_zone: bool,
+    pub(super) time_zone: TimeZone,
     pub(super) own_bytes: u64,
     /// When it began, if the times that it leaves are to be listed.
     pub(super) lists_times_since_ns: Option<i64>,
@@ -115,7 +115,7 @@ impl Node {
 }
 
 impl Found {
-    pub(super) fn new(recorder: Recorder, top: Node) -> Self {
+    pub(super) fn new(recorder: Recorder, top: Node, time_zone: TimeZone) -> Self {
         Self {
             recorder,
             nodes: vec![top],
@@ -123,7 +123,7 @@ impl Found {
             fragile: Vec::new(),
             umask: None,
             is_stdin_open: false,
-            has_sought_time_zone: false,
+            time_zone,
             own_bytes: 0,
             lists_times_since_ns: None,
             lists_times_apart: false,
@@ -161,7 +161,7 @@ impl Found {
             _ => 0,
         };
         self.own_bytes += NODE_BYTES + (name.len() + body_bytes) as u64;
-        self.note_sought(folder, name);
+        self.time_zone.note_lookup(name);
         self.nodes[folder].names.insert(name.into(), index);
         self.nodes.push(node);
         Ok(index)

@@ -20,6 +20,7 @@ mod observed;
 mod proc;
 mod reached;
 mod server;
+mod time_zone;
 mod wire;
 
 use std::{
@@ -52,6 +53,7 @@ use self::{
     hard_links::PlacedTable,
     layout::{Content, Layout, Terms},
     proc::Proc,
+    time_zone::TimeZone,
     wire::{Attributes, Listed},
 };
 pub(crate) use self::{
@@ -129,7 +131,7 @@ impl View {
             prefix: "".into(),
             tables: Vec::new(),
         };
-        let mut found = Found::new(recorder, Node::folder(TOP, top));
+        let mut found = Found::new(recorder, Node::folder(TOP, top), TimeZone::of(command));
         found.lists_times_apart = command.lists_times;
         if command.lists_times
             || command.lists_observed && command.env.iter().any(|it| it.0 == LIST_TIMES)
@@ -250,6 +252,7 @@ impl View {
                     self.with_links(file, &tables, &folder.prefix, name).await?
                 }
             }
+            _ if self.found()?.time_zone.lies_below(&folder.prefix, name) => inner(None, tables),
             _ => return self.miss(parent, name),
         };
         node.is_mounted = terms.has_modes && parent != 0;
@@ -268,7 +271,7 @@ impl View {
 
     fn miss(&self, parent: Index, name: &str) -> Result<Option<Index>, Halt> {
         let mut found = self.found()?;
-        found.note_sought(parent, name);
+        found.time_zone.note_lookup(name);
         if self.lists_observed {
             found.keep_miss(parent, name);
         }

@@ -2,10 +2,7 @@
 
 use kiln_types::Object;
 
-use super::{Found, Index, found::Body};
-
-/// The folder and name at which a C library looks for the time zone, without `TZ` and with it.
-const TIME_ZONES: [(&str, &str); 2] = [("etc/", "localtime"), ("usr/share/", "zoneinfo")];
+use super::{Found, found::Body};
 
 /// What a command found. Each thing is given with its own name, without its folder.
 #[derive(Default)]
@@ -18,7 +15,7 @@ pub struct Reached {
     pub has_listed_root: bool,
     /// Whether it is a compile, and was seen to draw random bytes other than seeds.
     pub has_drawn: bool,
-    /// Whether it looked for the time zone. A compiler does so only to write the date, as for `__TIME__`.
+    /// Whether it looked for the time zone, or may have used it unseen. A compiler does so only to write the date, as for `__TIME__`.
     pub has_sought_time_zone: bool,
 }
 
@@ -33,17 +30,10 @@ pub struct ReachedFile {
 }
 
 impl Found {
-    /// To be called for each name that is looked up, whether or not it exists.
-    pub(super) fn note_sought(&mut self, folder: Index, name: &str) {
-        if let Some(Body::Folder(folder)) = self.nodes.get(folder).map(|it| &it.body) {
-            self.has_sought_time_zone |= TIME_ZONES.contains(&(&folder.prefix, name));
-        }
-    }
-
     pub(crate) fn reached(&self, has_drawn: bool) -> Reached {
         let root = self.root().and_then(|it| self.nodes.get(it));
         let has_listed_root = root.is_some_and(|it| it.listing.is_some());
-        let has_sought_time_zone = self.has_sought_time_zone;
+        let has_sought_time_zone = self.time_zone.may_have_been_used();
         let mut reached =
             Reached { has_listed_root, has_drawn, has_sought_time_zone, ..Reached::default() };
         for (name, &index) in self.nodes.iter().flat_map(|it| &it.names) {

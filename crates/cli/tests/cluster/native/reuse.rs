@@ -227,6 +227,23 @@ fn a_compile_that_writes_the_date_is_not_reused() {
 }
 
 #[test]
+fn a_compile_that_writes_the_date_is_not_reused_though_the_folder_of_its_zone_is_missing() {
+    let farm = Farm::start("--nodes 1");
+    write_compiler(&farm, "cc");
+    for (variable, zone) in [
+        ("A=", "/etc/localtime"),
+        ("TZ=Asia/Tokyo", "/usr/share/zoneinfo/Asia/Tokyo"),
+        ("TZ=:/opt/zones/here", "/opt/zones/here"),
+    ] {
+        for (sought, is_reused) in [("/etc/other", true), (zone, false)] {
+            farm.cluster.write("src/source", format!("[ -e {sought} ] || :"));
+            let run = |()| farm.reused_and_printed(&["--env", variable], "./cc source").0;
+            assert_eq!([(); 2].map(run), [false, is_reused], "{variable} {sought}");
+        }
+    }
+}
+
+#[test]
 fn a_compile_that_a_file_sends_to_a_random_device_gives_no_other_user_its_result() {
     let farm = Farm::start("--nodes 1");
     farm.cluster.write("src/source", "head -c0 /dev/urandom");
