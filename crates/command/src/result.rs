@@ -61,6 +61,10 @@ pub struct CommandResult<B, T = B> {
     /// A native command's list also has the new paths of those that it moved or linked.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub edited: Option<B>,
+    /// Likewise the paths of the inputs whose extended attributes a native command asked for, as `cp -a` does,
+    /// unless it changed them or something in them. It was told that they have none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub attributes_listed: Option<B>,
 }
 
 /// What a command left in its scratch folders, which ended with it.
@@ -138,8 +142,9 @@ impl<O> CommandResult<O> {
             self.scratch_sources,
             self.times,
             self.edited,
+            self.attributes_listed,
         ];
-        let [moves, removed, observed, hard_links, modes, scratch_sources, times, edited] = lists
+        let [moves, removed, observed, hard_links, modes, scratch_sources, times, edited, attributes_listed] = lists
             .map(|blob| {
                 objects.push(blob?);
                 Some(HandleIndex::Blob(objects.len() as u32 - 1))
@@ -161,6 +166,7 @@ impl<O> CommandResult<O> {
             fifo: self.fifo,
             times,
             edited,
+            attributes_listed,
         };
         (rmp_serde::to_vec_named(&indexed).expect("plain data always encodes"), objects)
     }

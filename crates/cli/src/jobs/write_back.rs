@@ -1,14 +1,17 @@
 //! `kiln exec -o`: downloads the program's files, and lists the user's files that it removed.
 
 use std::{
+    fs::File,
     io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use kiln_client::{Blob, Client, Error};
 use kiln_command::{LeftInScratch, LeftMode};
-use kiln_files::{Dates, Effects, Originals};
+use kiln_files::{Dates, Effects, Originals, tags_of};
+use rustix::fs::OFlags;
 
 use super::{exec::CommandResult, outputs::download_guard};
 use crate::{
@@ -33,6 +36,7 @@ pub async fn write_back(
             output.files.handle()
         );
     }
+    check_attributes(client, output, &originals).await?;
     let (moves, removed, modes, sources, rows, edited) = tokio::try_join!(
         list(client, &output.moves),
         list(client, &output.removed),
@@ -61,6 +65,24 @@ pub async fn write_back(
     let stage = local.stage_merge(&effects, folder, originals, download_guard(), fetch_progress());
     fetch(stage).await.with_context(unwritable)?;
     list_removed(folder, &effects.removed);
+    Ok(())
+}
+
+/// No tree has extended attributes, so a program that asked for a file's may have copied it without them.
+async fn check_attributes(client: &Client, output: &CommandResult, originals: &Originals) -> Result<()> {
+    for path in list(client, &output.attributes_listed).await?.split_terminator('\0') {
+        let Some((mount, rest)) = originals.showing(Path::new(path)) else { continue };
+        let original = PathBuf::from_iter(mount.path.iter().chain(rest));
+        // A FIFO that has since taken the file's place must not block this.
+        let file = File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(&original);
+        ensure!(
+            !file.is_ok_and(|it| !tags_of(&it).is_empty()),
+            "the program asked for the extended attributes of {original:?}, which Kiln cannot show \
+             it, so nothing was written; copy that without them, as plain `cp` does, or run the \
+             program on this machine; `kiln get {} -o FOLDER` fetches its files without them",
+            output.files.handle()
+        );
+    }
     Ok(())
 }
 

@@ -56,6 +56,8 @@ pub(super) struct Node {
     pub(super) was_read: Option<bool>,
     /// Whether it is in a mount other than the image.
     pub(super) is_mounted: bool,
+    /// Whether the command has asked for its extended attributes, or the overlay has, to copy it up.
+    pub(super) had_attributes_listed: bool,
 }
 
 pub(super) enum Body {
@@ -110,7 +112,8 @@ impl Node {
 
     fn new(attributes: Attributes, body: Body) -> Self {
         let (names, missing_names, listing, was_read) = Default::default();
-        Self { attributes, body, names, missing_names, listing, was_read, is_mounted: false }
+        let (is_mounted, had_attributes_listed) = (false, false);
+        Self { attributes, body, names, missing_names, listing, was_read, is_mounted, had_attributes_listed }
     }
 }
 

@@ -72,6 +72,14 @@ impl Found {
         entries.map(|(prefix, name, _)| (prefix, name))
     }
 
+    /// The paths outside the image whose extended attributes were asked for, in order.
+    pub(super) fn attributes_listed(&self) -> Vec<String> {
+        let listed = self.entries().filter(|(.., it)| it.is_mounted && it.had_attributes_listed);
+        let mut paths = Vec::from_iter(listed.map(|(prefix, name, _)| [prefix, name].concat()));
+        paths.sort_unstable();
+        paths
+    }
+
     /// Whether the command found any file in the mounts whose reads are noted.
     pub(crate) fn may_have_seen_times(&self) -> bool {
         self.nodes.iter().any(|it| it.was_read.is_some())

@@ -17,6 +17,8 @@ pub struct Reached {
     pub has_drawn: bool,
     /// Whether it looked for the time zone, or may have used it unseen. A compiler does so only to write the date, as for `__TIME__`.
     pub has_sought_time_zone: bool,
+    /// The whole paths of the mounted files and folders whose extended attributes it, or the overlay, asked for.
+    pub attributes_listed: Vec<String>,
 }
 
 /// A file that a command found.
@@ -36,6 +38,7 @@ impl Found {
         let has_sought_time_zone = self.time_zone.may_have_been_used();
         let mut reached =
             Reached { has_listed_root, has_drawn, has_sought_time_zone, ..Reached::default() };
+        reached.attributes_listed = self.attributes_listed();
         for (name, &index) in self.nodes.iter().flat_map(|it| &it.names) {
             let Some(node) = self.nodes.get(index) else { continue };
             match &node.body {

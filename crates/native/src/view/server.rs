@@ -148,6 +148,11 @@ impl Server {
             Operation::Init { read_ahead_bytes } => Ok(wire::init(read_ahead_bytes)),
             Operation::StatFs => Ok(wire::statfs()),
             Operation::Open | Operation::Other => Err(Errno::NOSYS),
+            // After `NOSYS` the kernel would give this answer itself, and never ask again.
+            Operation::ListAttributes => {
+                self.note_attributes_listed(node, thread);
+                Err(Errno::OPNOTSUPP)
+            }
             Operation::Lookup(name) if node == ROOT_NODE => {
                 self.find_view(name).ok_or(Errno::NOENT)
             }
@@ -268,13 +273,7 @@ impl Server {
     /// A shared file's read belongs to the command whose thread asked. If that fails, the kernel has
     /// any other command that was waiting for the same pages ask for itself.
     fn read(&self, node: u64, thread: u32, offset: u64, len: u32, reply: Reply) {
-        let view = match cgroup::name_of_thread(thread) {
-            Ok(name) => name.and_then(|it| self.views.read().by_cgroup.get(&it).cloned()),
-            Err(error) => {
-                self.halt_all(&error, |view| view.file(node).is_some());
-                None
-            }
-        };
+        let view = self.view_of_thread(thread, node);
         // A thread cannot exit while it waits for a read, so this was only reading ahead.
         let Some(((file, row), view)) = view.and_then(|it| Some((it.file(node)?, it))) else {
             return reply.send(Err(Errno::IO));
@@ -283,6 +282,28 @@ impl Server {
         let read =
             async move { it.read(&file, row, offset..offset.saturating_add(len.into())).await };
         view.runtime.clone().spawn(answer(view, reply, read));
+    }
+
+    /// The view of a thread that has asked about the shared file `node`.
+    fn view_of_thread(&self, thread: u32, node: u64) -> Option<Arc<View>> {
+        match cgroup::name_of_thread(thread) {
+            Ok(name) => name.and_then(|it| self.views.read().by_cgroup.get(&it).cloned()),
+            Err(error) => {
+                self.halt_all(&error, |view| view.file(node).is_some());
+                None
+            }
+        }
+    }
+
+    fn note_attributes_listed(&self, node: u64, thread: u32) -> Option<()> {
+        let (view, index) = match node & FILE_BIT {
+            0 if node & PROC_BIT != 0 => return None,
+            0 => self.locate(node).map(|(view, _, index)| (view, Some(index)))?,
+            _ => (self.view_of_thread(thread, node)?, None),
+        };
+        let mut found = view.found().ok()?;
+        let index = index.or_else(|| found.files.get(&node).copied())?;
+        found.nodes.get_mut(index).map(|it| it.had_attributes_listed = true)
     }
 
     fn halt_all(&self, error: &io::Error, is_affected: impl Fn(&View) -> bool) {

@@ -52,6 +52,8 @@ pub(super) enum Operation<'a> {
         len: u32,
     },
     StatFs,
+    /// Asks for the names of a node's extended attributes.
+    ListAttributes,
     /// Once the kernel is told that one of these is not implemented, it never asks again. They
     /// include opening, which it then does by itself.
     Other,
@@ -78,6 +80,7 @@ impl<'a> Request<'a> {
                 }
             }
             17 => Operation::StatFs,
+            23 => Operation::ListAttributes,
             26 => Operation::Init { read_ahead_bytes: body.get(8..12)?.get_u32_ne() },
             42 => {
                 let pairs = body.get(8..)?.chunks_exact(16);

@@ -225,6 +225,7 @@ impl Guest {
             fifo: None,
             times: made.times.map(|it| it.0),
             edited: made.edited.map(|it| it.0),
+            attributes_listed: None,
         };
         let (value, objects) = result.encode();
         Ok(wit::Sent { value, objects, tasks: Vec::new() })

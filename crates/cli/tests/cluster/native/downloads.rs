@@ -149,6 +149,21 @@ fn a_file_with_extended_attributes_is_never_replaced() {
 }
 
 #[test]
+fn a_copy_that_would_lack_its_originals_extended_attributes_is_refused() {
+    let farm = Farm::start("--nodes 1");
+    farm.prepare(FILES);
+    for tagged in ["src/a", "src/d"] {
+        setxattr(farm.cluster.path(tagged), "user.tag", b"x", XattrFlags::empty()).unwrap();
+    }
+    for script in ["cp -a a new", "cp -a d new", "cat a >/dev/null; cp -a a d/new"] {
+        let (succeeded, said) = farm.in_place(script);
+        assert!(!succeeded && said.contains("asked for the extended"), "{script}: {said}");
+    }
+    assert_eq!(farm.in_place("cp a new; cp -a b d/new; cp -a e copied"), (true, String::new()));
+    assert_eq!(farm.texts("new d/new copied/g"), "abg");
+}
+
+#[test]
 fn a_command_fails_if_it_leaves_extended_attributes() {
     let farm = Farm::start("--nodes 1");
     let source = "#include <sys/xattr.h>

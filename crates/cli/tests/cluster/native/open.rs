@@ -16,11 +16,11 @@ async fn what_an_earlier_release_stored_under_the_name_of_the_table_can_be_remov
 
 #[test]
 #[should_panic = "the copy has no attribute"]
-fn a_copy_that_keeps_all_of_a_file_keeps_its_extended_attributes() {
+fn a_file_that_is_moved_keeps_its_extended_attributes() {
     let farm = Farm::start("--nodes 1");
     let original = farm.cluster.write("src/a", "text");
     setxattr(original, "user.tag", b"x", XattrFlags::empty()).unwrap();
-    farm.printed(&["-o", &farm.cluster.path("")], "cp -a a b");
+    farm.printed(&["-o", &farm.cluster.path("")], "mv a b");
     getxattr(farm.cluster.path("src/b"), "user.tag", &mut [0u8; 1])
         .expect("the copy has no attribute");
 }

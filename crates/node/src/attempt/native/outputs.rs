@@ -1,9 +1,10 @@
 //! Stores what a native command has left, as its result.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     io,
     os::unix::fs::FileExt,
+    path::Path,
     sync::Arc,
 };
 
@@ -29,6 +30,7 @@ pub(super) async fn store(
     host.set_memory(output.usage.memory_bytes);
     let removed = output.changes.list().iter().filter(|it| it.kind == ChangeKind::Removed);
     let removed = String::from_iter(removed.flat_map(|it| [&it.path, "\0"]));
+    let attributes_listed = attributes_listed(&output);
     let linked = linked_files(&output.changes);
     let (listed, tabled) = if lists_links { (linked, Vec::new()) } else { (Vec::new(), linked) };
     let mut result = CommandResult {
@@ -47,6 +49,7 @@ pub(super) async fn store(
         scratch_sources: None,
         times: store_list(host, output.changes.times()).await?,
         edited: store_list(host, output.changes.edited()).await?,
+        attributes_listed: store_list(host, &attributes_listed).await?,
         fifo: output.changes.fifo().map(String::from),
     };
     if !removed.is_empty() {
@@ -71,6 +74,20 @@ pub(super) async fn store(
     }
     let (value, objects) = result.encode();
     Ok(Payload { value: value.into(), objects, tasks: Vec::new() })
+}
+
+/// The overlay asks for the attributes of all that it copies up. So this leaves out what has changed or leads to a
+/// change, and what has been moved or removed.
+fn attributes_listed(output: &Output) -> String {
+    let (mut changed, mut removed) = (HashSet::new(), HashSet::new());
+    for Change { path, kind } in output.changes.list() {
+        changed.extend(Path::new(path).ancestors());
+        removed.extend((*kind == ChangeKind::Removed).then_some(Path::new(path)));
+    }
+    let is_untouched =
+        |path: &Path| !changed.contains(path) && !path.ancestors().any(|it| removed.contains(it));
+    let listed = output.reached.attributes_listed.iter().filter(|it| is_untouched(Path::new(it)));
+    listed.flat_map(|it| [it, "\0"]).collect()
 }
 
 fn linked_files(changes: &Changes) -> Vec<Vec<String>> {
