@@ -52,19 +52,19 @@ fn a_shared_task_that_was_late_loses_a_race_that_begins_after_it_has_been_joined
     assert!(!has_task_won, "the late task won");
 }
 
-#[derive(PartialEq, serde::Serialize, serde::Deserialize)]
-#[serde(tag = "kind")]
-enum Settings {
-    Cook { level: Option<u32> },
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Settings {
+    level: Option<u32>,
 }
 
 #[kiln::task]
-async fn cook(_settings: Settings) {}
+async fn misspell() -> serde_json::Value {
+    serde_json::json!({"levle": 3})
+}
 
 #[test]
-#[should_panic = "it ran with the default"]
-fn a_misspelt_field_of_a_tagged_argument_is_refused() {
-    let args = (serde_json::json!({"kind": "Cook", "levle": 3}),);
-    let outcome = kiln::testing::run(async { kiln::Call::<()>::named("cook", &args).await });
-    assert!(outcome.is_err(), "it ran with the default");
+#[should_panic = "it was joined with the default"]
+fn a_misspelt_field_of_a_result_is_refused() {
+    let joined = kiln::testing::run(async { kiln::Call::<Settings>::named("misspell", &[(); 0]).await });
+    assert!(joined.is_err(), "it was joined with the default");
 }

@@ -5,7 +5,8 @@
 //! `f32`, or whether a handle is wanted as its text. So it notes each such doubt, and the value that it
 //! read is written again to see what became of it. A value without doubts is read once.
 //!
-//! Serde also drops a misspelt field, and gives the one that was meant its default. That is refused.
+//! Serde also drops a misspelt field, and gives the one that was meant its default. That is refused. In a
+//! buffer the decoder cannot see that, so a key that the value does not write is read again with its value spoiled.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -29,15 +30,17 @@ pub fn decode_arguments<T: Serialize + DeserializeOwned>(
     receiver: &dyn Receiver,
 ) -> Result<T> {
     let mut slot = None;
-    Arguments {
+    let mut arguments = Arguments {
         bytes,
         receiver,
         slot: &mut slot,
         places: Vec::new(),
         has_text_handles: false,
         left: 0,
-    }
-    .settle()?;
+        buffering: None,
+    };
+    arguments.settle()?;
+    arguments.check_buffered_keys()?;
     slot.ok_or_else(|| Error::new("nothing was read"))
 }
 
@@ -51,6 +54,8 @@ struct Arguments<'a> {
     has_text_handles: bool,
     /// How many more readings the search may take.
     left: u32,
+    /// The latest reading, if Serde may have buffered a part of the value.
+    buffering: Option<Reading>,
 }
 
 /// What the decoder gave to the type, and what the value then held.
@@ -68,7 +73,7 @@ impl Trial {
 impl Arguments<'_> {
     /// A handle's real text makes a cached task depend on all of the object. It is not needed if only
     /// handles' own types take it, and the value is the same with text as without.
-    fn settle(mut self) -> Result<()> {
+    fn settle(&mut self) -> Result<()> {
         let with_text = self.read_with(Form::StandIn);
         if !self.has_text_handles {
             return with_text.map(drop);
@@ -125,6 +130,7 @@ impl Arguments<'_> {
         let mut decoder = Decoder::new(self.bytes, self.receiver, reading);
         let (outcome, given) = (self.slot.read(&mut decoder), decoder.doubts);
         let structs = decoder.structs;
+        self.buffering = decoder.has_serde_chosen.then(|| reading.clone());
         self.has_text_handles |= given.has_text_handles;
         let known = BTreeSet::from_iter(self.places.iter().copied());
         self.places.extend(given.places.iter().filter(|it| !known.contains(it)));
@@ -139,6 +145,30 @@ impl Arguments<'_> {
         }
         let held = given.is_any().then(|| summarize(self.slot, &Plan::default()));
         Ok(Trial { held: held.and_then(Result::ok).unwrap_or_default(), given })
+    }
+
+    /// Refuses a key that Serde has dropped from a buffer, unless the struct there was surely given all its fields.
+    fn check_buffered_keys(&mut self) -> Result<()> {
+        let Some(reading) = self.buffering.take() else { return Ok(()) };
+        let outlined = Plan { is_outlined: true, ..Plan::default() };
+        let Ok(copy) = summarize(self.slot, &outlined) else { return Ok(()) };
+        let reading = Reading { notes_structs: true, ..reading };
+        let mut decoder = Decoder::new(self.bytes, self.receiver, &reading);
+        self.slot.read(&mut decoder)?;
+        let doubted = outline::unwritten_keys(&decoder.buffered, &copy);
+        for (key, missing) in doubted.iter().take(MAX_READINGS as usize) {
+            // An alias is not written either, but its value counts.
+            let spoiling = Reading { spoiled: Some(key.to_vec()), ..reading.clone() };
+            let read = self.slot.read(&mut Decoder::new(self.bytes, self.receiver, &spoiling));
+            let spoiled = read.and_then(|()| summarize(self.slot, &Plan::default()));
+            if spoiled.is_ok_and(|it| it.digest == copy.digest) {
+                return Err(Error::new(outline::describe_dropped(key, missing)));
+            }
+        }
+        match doubted.is_empty() {
+            true => Ok(()),
+            false => self.slot.read(&mut Decoder::new(self.bytes, self.receiver, &reading)),
+        }
     }
 
     /// The places that must or may stay text, so that the value holds floats in the others. `None` if

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, mem, str::FromStr};
 use rmp::{Marker, decode};
 use serde::{
     Deserialize, Deserializer,
-    de::{self, DeserializeSeed, Unexpected, Visitor},
+    de::{self, DeserializeSeed, Unexpected, Visitor, value::BorrowedBytesDeserializer},
 };
 
 use crate::{
@@ -21,6 +21,8 @@ use crate::{
 /// The items of a longer array, and the entries of a larger map, are taken to be of one type.
 const MAX_TUPLE_LEN: u32 = 8;
 const MAX_STRUCT_LEN: u32 = 32;
+/// These bytes are not text, and no type that reads bytes will have been given the same.
+const SPOILED: &[u8] = b"\xff\0kiln: a value that was not sent";
 
 /// How a handle is shown to a type that is not known to be a handle.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -89,6 +91,8 @@ pub(crate) struct Reading {
     pub(crate) heeds_tags: bool,
     /// Whether the decoder notes what each struct is given.
     pub(crate) notes_structs: bool,
+    /// The key whose values are replaced by one that no type takes, to see whether anything reads them.
+    pub(crate) spoiled: Option<Vec<u8>>,
 }
 
 /// The doubts that a reading met, and how much it gave of what they are about.
@@ -121,6 +125,10 @@ pub(crate) struct Decoder<'de, 'a> {
     pub(crate) has_short_tuple: bool,
     /// What each struct was given, if the reading asks for that.
     pub(crate) structs: BTreeSet<ReadStruct<'de>>,
+    /// The keys of each map whose values Serde may have buffered, on the same request.
+    pub(crate) buffered: BTreeSet<Vec<&'de [u8]>>,
+    /// How much was left to read at the start of the last value that a type took whatever it was.
+    untyped_start: Option<usize>,
     /// The keys so far of the map that is being read, on the same request.
     keys: Vec<&'de [u8]>,
     /// Those of the map that was read last.
@@ -170,6 +178,8 @@ impl<'de, 'a> Decoder<'de, 'a> {
             has_serde_chosen: false,
             has_short_tuple: false,
             structs: BTreeSet::new(),
+            buffered: BTreeSet::new(),
+            untyped_start: None,
             keys: Vec::new(),
             last_keys: Vec::new(),
             place: Digest::default(),
@@ -373,9 +383,12 @@ impl<'de, 'a> Decoder<'de, 'a> {
         self.is_key = false;
         self.nested(|decoder| {
             let outer_keys = mem::take(&mut decoder.keys);
-            let mut items = Items { place: decoder.place.number(0), decoder, count, left: count };
+            let mut items = Items { place: decoder.place.number(0), decoder, count, left: count, is_buffered: false };
             let value = visit(&mut items)?;
             items.decoder.last_keys = mem::replace(&mut items.decoder.keys, outer_keys);
+            if items.is_buffered && items.decoder.reading.notes_structs {
+                items.decoder.buffered.insert(items.decoder.last_keys.clone());
+            }
             match items.left {
                 0 => Ok(value),
                 left => Err(Error::new(format_args!(
@@ -417,7 +430,10 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         self.has_serde_chosen = true;
-        self.visit(false, visitor)
+        let start = self.rest.len();
+        let value = self.visit(false, visitor);
+        self.untyped_start = Some(start);
+        value
     }
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
@@ -533,6 +549,8 @@ struct Items<'d, 'de, 'a> {
     place: Digest,
     count: u32,
     left: u32,
+    /// Whether it is a map, of which some value was read by a type that took whatever it was.
+    is_buffered: bool,
 }
 
 impl<'de> de::SeqAccess<'de> for Items<'_, 'de, '_> {
@@ -572,7 +590,15 @@ impl<'de> de::MapAccess<'de> for Items<'_, 'de, '_> {
         if self.decoder.reading.heeds_tags && self.left + 1 == self.count {
             self.place = self.place.bytes(self.decoder.peek_text());
         }
-        seed.deserialize(&mut *self.decoder)
+        let spoiled = self.decoder.reading.spoiled.as_deref();
+        if spoiled.is_some() && spoiled == self.decoder.keys.last().copied() {
+            self.decoder.skip()?;
+            return seed.deserialize(BorrowedBytesDeserializer::new(SPOILED));
+        }
+        let start = self.decoder.rest.len();
+        let value = seed.deserialize(&mut *self.decoder);
+        self.is_buffered |= self.decoder.untyped_start == Some(start);
+        value
     }
 }
 

@@ -3,7 +3,12 @@
 //! A value's *outline* is the names of its fields and variants, in the order in which they are written.
 //! It has no data, so a type's own conversions of numbers and text leave it as it is.
 
-use std::{collections::BTreeSet, iter};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+};
+
+use crate::summary::Summary;
 
 /// A struct, or a variant of an enum.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,6 +98,42 @@ pub(crate) fn misspelt(structs: &BTreeSet<ReadStruct>, copy: &[Part]) -> Option<
             format!("`{name}` has no field `{key}`, and was not given {missing}; correct that name, or leave it out")
         })
     })
+}
+
+/// The keys of the `buffered` maps that `copy` does not write, each with the fields that it may have been meant for.
+/// A key is left out if its map surely has all the fields of its struct. That is never known under `flatten`, which
+/// hides a field that `skip_serializing_if` leaves out.
+pub(crate) fn unwritten_keys<'de>(
+    buffered: &BTreeSet<Vec<&'de [u8]>>,
+    copy: &Summary,
+) -> BTreeMap<&'de [u8], BTreeSet<&'static str>> {
+    let mut structs = BTreeMap::<_, BTreeSet<_>>::new();
+    for part in copy.outline.iter().filter(|it| !matches!(it.role, Role::Variant(_))) {
+        structs.entry(part.owner).or_default().insert(part.name);
+    }
+    let names = copy.outline.iter().map(|it| it.name.as_bytes());
+    // A key that is not text is noted as empty.
+    let written = BTreeSet::from_iter(names.chain(copy.keys.iter().map(|it| &it[..])).chain([&[][..]]));
+    let mut unwritten = BTreeMap::new();
+    for given in buffered {
+        let (known, unknown): (Vec<&[u8]>, _) = given.iter().partition(|it| written.contains(*it));
+        let has = |fields: &BTreeSet<&str>, key| str::from_utf8(key).is_ok_and(|it| fields.contains(it));
+        let fitting = structs.values().filter(|fields| known.iter().all(|key| has(fields, key)));
+        let fields = BTreeSet::from_iter(fitting.flatten().copied());
+        let missing = fields.iter().copied().filter(|it| !known.contains(&it.as_bytes()));
+        let missing = BTreeSet::from_iter(missing);
+        if fields.is_empty() || !missing.is_empty() {
+            unwritten.extend(unknown.into_iter().map(|key| (key, missing.clone())));
+        }
+    }
+    unwritten
+}
+
+pub(crate) fn describe_dropped(key: &[u8], missing: &BTreeSet<&str>) -> String {
+    let key = String::from_utf8_lossy(key);
+    let missing = Vec::from_iter(missing.iter().map(|it| format!("`{it}`"))).join(", ");
+    let also = if missing.is_empty() { missing } else { format!(", and was not given {missing}") };
+    format!("a struct has no field `{key}`{also}; correct that name, or leave it out")
 }
 
 /// The outline without these fields, and without all that is inside them.

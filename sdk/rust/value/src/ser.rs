@@ -601,6 +601,10 @@ impl ser::SerializeMap for Compound<'_, '_> {
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<()> {
         let (start, mention) = (self.encoder.out.len(), self.encoder.mentions.len());
         let digest = key.serialize(&mut *self.encoder)?;
+        if self.encoder.plan.is_outlined {
+            let text = rmp::decode::read_str_from_slice(&self.encoder.out[start..]);
+            self.encoder.summary.keys.extend(text.map(|(text, _)| text.into()));
+        }
         // A collection lends its keys, whereas a field's name is a plain `str`.
         let is_collected = type_name::<T>().starts_with('&');
         let (key, mentions) = (start..self.encoder.out.len(), mention..mention);

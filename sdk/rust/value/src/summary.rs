@@ -55,6 +55,8 @@ pub(crate) struct Summary {
     pub(crate) runs: Vec<Run>,
     /// It is filled only on request.
     pub(crate) outline: Outline,
+    /// Those keys of its maps that are text, on the same request. A flattened struct's fields are among them.
+    pub(crate) keys: Vec<Vec<u8>>,
     /// How many handles it holds as handles, and not in an untyped value.
     pub(crate) typed_handles: usize,
     pub(crate) has_f32s: bool,

@@ -460,6 +460,66 @@ fn the_variants_in_a_long_list_may_differ_on_whether_inf_is_text() {
 }
 
 #[test]
+fn a_misspelt_field_is_refused_though_serde_buffers_its_struct() {
+    use serde::Deserialize;
+    use serde_json::{Value, json};
+
+    #[derive(Serialize, Deserialize)]
+    struct Inner {
+        #[serde(alias = "grade", skip_serializing_if = "Option::is_none")]
+        level: Option<u32>,
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Tagged {
+        Cook { level: Option<u32> },
+        Wrapped(Inner),
+        Nested { inner: Vec<Inner> },
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Untagged {
+        Text(String),
+        Settings(Inner),
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Flat<T> {
+        name: String,
+        #[serde(flatten)]
+        rest: T,
+    }
+    fn check<T: Serialize + DeserializeOwned>(refused: &[Value], allowed: &[Value]) {
+        let read = |given| decode_arguments::<(T,)>(&delivered(encode(&(given,)).unwrap()));
+        for given in refused {
+            let refusal = read(given).err().expect(&given.to_string()).to_string();
+            assert!(refusal.contains("no field `levle`"), "{refusal}");
+        }
+        for given in allowed {
+            let held = serde_json::to_string(&read(given).expect(&given.to_string())).unwrap();
+            assert_eq!(held.contains('3'), given.to_string().contains('3'), "{given}: {held}");
+        }
+    }
+    check::<Tagged>(
+        &[
+            json!({"kind": "Cook", "levle": 3}),
+            json!({"kind": "Wrapped", "levle": 3}),
+            json!({"kind": "Nested", "inner": [{"level": 1}, {"levle": 3}]}),
+        ],
+        &[
+            json!({"kind": "Cook"}),
+            json!({"kind": "Cook", "level": 3, "comment": "a"}),
+            json!({"kind": "Wrapped", "grade": 3}),
+            json!({"kind": "Wrapped", "grade": null}),
+        ],
+    );
+    check::<Untagged>(&[json!({"levle": 3})], &[json!({}), json!({"grade": 3}), json!("levle")]);
+    let (misspelt, aliased) = (json!({"name": "a", "levle": 3}), json!({"name": "a", "grade": 3}));
+    check::<Flat<Inner>>(std::slice::from_ref(&misspelt), &[aliased, json!({"name": "a"})]);
+    check::<Flat<std::collections::HashMap<String, u32>>>(&[], std::slice::from_ref(&misspelt));
+    check::<Value>(&[], &[misspelt]);
+}
+
+#[test]
 fn a_misspelt_field_is_refused_and_does_not_become_a_default() {
     use serde_json::json;
 
