@@ -22,6 +22,8 @@ These were worked through on paper, and only the last was built. Two tasks are s
 `poll!(&mut late); select(late, timer)` and `loop { poll!(&mut late) }` begin with the same calls, and need opposite answers. So no rule is right for every program.
 A future that is polled in vain twice, with no race won meanwhile, releases the first in the queue itself. That is counted for each future, so clones no longer set it off. Through a combinator it takes 65,536 polls, since each clone of a `Shared` polls the one future inside.
 
+That count was [wrong for ordered streams](bugs/timer-beats-earlier-children-in-an-ordered-stream.md), which win races with results that they took earlier. So each end that a combinator has taken now accounts for one poll.
+
 **No fix is possible for a `Shared` that has completed.** In `select(finished_shared, timer)` no code of Kiln's runs before the race is decided. A `Task` can be cloned, which needs no `Shared`.
 
 ## Checks

@@ -7,7 +7,8 @@
 //! Each clone of a task queues by itself, and queues again for each race.
 //!
 //! A loop that polls and never waits leaves the executor no such moment. So a future that keeps being polled
-//! in vain releases the first in the queue itself.
+//! in vain releases the first in the queue itself. A poll is in vain only if the future cannot have lost a race
+//! since the last. It can lose one unseen to each end that a combinator has taken, as an ordered stream does.
 
 use std::{
     cell::RefCell,
@@ -42,6 +43,8 @@ struct Races {
     release_count: u64,
     /// How often a future has been ready while others were kept waiting.
     win_count: u64,
+    /// How many ends have been given to combinators, which may be keeping them for later races.
+    passed_on_count: u64,
     /// Counts the polls of the task's own future.
     turn: u64,
     /// The address of that future's waker.
@@ -94,10 +97,13 @@ pub(crate) struct End {
 pub(crate) struct Ticket(Option<Box<Waiter>>);
 
 /// A waiting future, and what the counters of [`Races`] said when it was last polled.
+#[derive(Default)]
 struct Waiter {
     key: Key,
     /// How often it has been polled in vain, in parts of [`POLLS_THROUGH_A_COMBINATOR`].
     vain_polls: u32,
+    /// How many of its polls an end that a combinator had kept may have won.
+    unseen_losses: u64,
     turn: u64,
     win_count: u64,
     release_count: u64,
@@ -225,6 +231,7 @@ impl Races {
         unseen.remove(&end.place);
         if poller == Poller::Combinator {
             *first_passed_on = Some(end.place.min(first_passed_on.unwrap_or(end.place)));
+            self.passed_on_count += 1;
         }
     }
 
@@ -237,20 +244,22 @@ impl Races {
                 return (true, after);
             }
             Some(waiter) => {
-                waiter.vain_polls = self.count_vain_polls(waiter, self.poller(&waker));
+                self.account_for_poll(waiter, self.poller(&waker));
                 waiter
             }
             None => {
                 self.arrival_count += 1;
                 let key = (place, self.arrival_count);
-                let waiter = Waiter { key, vain_polls: 0, turn: 0, win_count: 0, release_count: 0 };
-                ticket.0.insert(Box::new(waiter))
+                ticket.0.insert(Box::new(Waiter { key, ..Waiter::default() }))
             }
         };
         after.to_drop = self.queue.insert(waiter.key, waker);
         // Whoever is released has until this future's next poll to come back.
         let may_release = self.released.is_none() || waiter.release_count == self.release_count;
         if waiter.vain_polls >= PATIENCE * POLLS_THROUGH_A_COMBINATOR && may_release {
+            // Each of those ends has had its race, and must not delay every later loop.
+            self.passed_on_count = self.passed_on_count.saturating_sub(waiter.unseen_losses);
+            waiter.unseen_losses = 0;
             after.to_wake = self.release_first();
         }
         (waiter.turn, waiter.win_count, waiter.release_count) =
@@ -258,19 +267,20 @@ impl Races {
         (self.released == Some(waiter.key), after)
     }
 
-    /// What [`Waiter::vain_polls`] becomes with another poll.
-    fn count_vain_polls(&self, waiter: &Waiter, poller: Poller) -> u32 {
-        if waiter.win_count != self.win_count {
-            // It may have lost a race, and be in another now.
-            return 0;
-        }
+    /// Decides whether another poll of a waiting future may begin a new race, or is in vain.
+    fn account_for_poll(&self, waiter: &mut Waiter, poller: Poller) {
         let has_missed_its_release = !self.queue.contains_key(&waiter.key);
-        waiter.vain_polls.saturating_add(match poller {
-            _ if has_missed_its_release => POLLS_THROUGH_A_COMBINATOR,
-            _ if waiter.turn != self.turn => 0,
-            Poller::Combinator => 1,
-            Poller::Executor | Poller::Probe => POLLS_THROUGH_A_COMBINATOR,
-        })
+        if waiter.win_count != self.win_count {
+            (waiter.vain_polls, waiter.unseen_losses) = (0, 0);
+        } else if waiter.turn != self.turn && !has_missed_its_release {
+            // Its owner has waited since the last poll.
+        } else if poller != Poller::Probe && waiter.unseen_losses < self.passed_on_count {
+            waiter.unseen_losses += 1;
+        } else {
+            let may_be_a_clone = poller == Poller::Combinator && !has_missed_its_release;
+            let weight = if may_be_a_clone { 1 } else { POLLS_THROUGH_A_COMBINATOR };
+            waiter.vain_polls = waiter.vain_polls.saturating_add(weight);
+        }
     }
 
     fn release_first(&mut self) -> Option<Waker> {

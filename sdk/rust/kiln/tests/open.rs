@@ -52,6 +52,22 @@ fn a_shared_task_that_was_late_loses_a_race_that_begins_after_it_has_been_joined
     assert!(!has_task_won, "the late task won");
 }
 
+#[test]
+#[should_panic = "the timer beat a child"]
+fn children_that_were_in_time_beat_a_timer_though_each_gives_a_stream_many_items() {
+    let count = kiln::testing::run(async {
+        let children = [(); 2].map(|()| kiln::spawn(nothing()));
+        futures::future::join_all(children.clone()).await;
+        let mut items = FuturesUnordered::from_iter(children).flat_map(|_| futures::stream::iter(0..10));
+        let (mut deadline, mut count) = (kiln::time::timer(Duration::ZERO), 0);
+        while let Either::Right((Some(_), _)) = select(&mut deadline, items.next()).await {
+            count += 1;
+        }
+        count
+    });
+    assert_eq!(count, 20, "the timer beat a child");
+}
+
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Settings {
     level: Option<u32>,

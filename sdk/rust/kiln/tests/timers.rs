@@ -10,7 +10,7 @@ use std::{
 use futures::{
     FutureExt, StreamExt,
     future::{Either, join_all, poll_fn, select},
-    stream::FuturesUnordered,
+    stream::{FuturesOrdered, FuturesUnordered},
 };
 use kiln::{Task, time};
 
@@ -19,7 +19,7 @@ const MISSED: Duration = Duration::from_millis(1);
 const MET: Duration = Duration::from_millis(200);
 
 /// Whether each test's child may end, and whether it has. In the test host, tasks share their statics.
-static GATES: [[AtomicBool; 2]; 16] = [const { [const { AtomicBool::new(false) }; 2] }; 16];
+static GATES: [[AtomicBool; 2]; 18] = [const { [const { AtomicBool::new(false) }; 2] }; 18];
 
 fn block_until(flag: &AtomicBool) {
     while !flag.load(SeqCst) {
@@ -212,6 +212,45 @@ async fn children_that_were_in_time_beat_one_timer_in_turn() {
         assert!(!does_first_win(&mut timer, step).await);
     }
     timer.await;
+}
+
+/// How many of 40 children beat a later deadline. The stream is given them latest first, so it must keep them all.
+async fn count_in_time(gate: usize, handle: impl AsyncFn()) -> usize {
+    let mut steps = vec![kiln::spawn(step(gate))];
+    for at in 0..39 {
+        steps.push(kiln::spawn(outlast(steps[at].clone())));
+    }
+    GATES[gate][0].store(true, SeqCst);
+    outlast(steps[39].clone()).await.unwrap();
+    let (mut deadline, mut count) = (time::timer(MISSED), 0);
+    let mut results = FuturesOrdered::from_iter(steps.into_iter().rev());
+    thread::sleep(2 * MISSED);
+    while let Either::Right((Some(_), _)) = select(&mut deadline, results.next()).await {
+        count += 1;
+        handle().await;
+    }
+    count
+}
+
+#[kiln::test]
+async fn children_that_were_in_time_beat_a_timer_though_an_ordered_stream_keeps_them() {
+    let blob = kiln::Blob::from_bytes(b"read for each result").unwrap();
+    assert_eq!(count_in_time(16, async || {}).await, 40);
+    assert_eq!(count_in_time(16, next_turn).await, 40);
+    assert_eq!(count_in_time(16, async || drop(blob.bytes().await)).await, 40);
+    assert_eq!(count_in_time(16, async || drop(nothing().await)).await, 40);
+    assert_eq!(count_in_time(16, async || time::sleep(MISSED)).await, 40);
+}
+
+#[kiln::test]
+async fn the_ends_that_streams_have_taken_delay_only_one_loop_that_polls_a_timer() {
+    GATES[17][0].store(true, SeqCst);
+    FuturesUnordered::from_iter((0..20).map(|_| kiln::spawn(step(17)))).count().await;
+    for most_polls in [23, 3] {
+        let mut timer = time::timer(Duration::ZERO);
+        let spin = |context: &mut std::task::Context| Poll::Ready((0..most_polls).any(|_| timer.poll_unpin(context).is_ready()));
+        assert!(poll_fn(spin).await, "{most_polls}");
+    }
 }
 
 #[kiln::test]
