@@ -144,11 +144,20 @@ impl<O> CommandResult<O> {
             self.edited,
             self.attributes_listed,
         ];
-        let [moves, removed, observed, hard_links, modes, scratch_sources, times, edited, attributes_listed] = lists
-            .map(|blob| {
-                objects.push(blob?);
-                Some(HandleIndex::Blob(objects.len() as u32 - 1))
-            });
+        let [
+            moves,
+            removed,
+            observed,
+            hard_links,
+            modes,
+            scratch_sources,
+            times,
+            edited,
+            attributes_listed,
+        ] = lists.map(|blob| {
+            objects.push(blob?);
+            Some(HandleIndex::Blob(objects.len() as u32 - 1))
+        });
         let indexed = CommandResult {
             code: self.code,
             stdout: HandleIndex::Blob(0),

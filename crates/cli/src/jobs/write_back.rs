@@ -69,12 +69,17 @@ pub async fn write_back(
 }
 
 /// No tree has extended attributes, so a program that asked for a file's may have copied it without them.
-async fn check_attributes(client: &Client, output: &CommandResult, originals: &Originals) -> Result<()> {
+async fn check_attributes(
+    client: &Client,
+    output: &CommandResult,
+    originals: &Originals,
+) -> Result<()> {
     for path in list(client, &output.attributes_listed).await?.split_terminator('\0') {
         let Some((mount, rest)) = originals.showing(Path::new(path)) else { continue };
         let original = PathBuf::from_iter(mount.path.iter().chain(rest));
         // A FIFO that has since taken the file's place must not block this.
-        let file = File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(&original);
+        let file =
+            File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(&original);
         ensure!(
             !file.is_ok_and(|it| !tags_of(&it).is_empty()),
             "the program asked for the extended attributes of {original:?}, which Kiln cannot show \

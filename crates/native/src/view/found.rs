@@ -113,7 +113,16 @@ impl Node {
     fn new(attributes: Attributes, body: Body) -> Self {
         let (names, missing_names, listing, was_read) = Default::default();
         let (is_mounted, had_attributes_listed) = (false, false);
-        Self { attributes, body, names, missing_names, listing, was_read, is_mounted, had_attributes_listed }
+        Self {
+            attributes,
+            body,
+            names,
+            missing_names,
+            listing,
+            was_read,
+            is_mounted,
+            had_attributes_listed,
+        }
     }
 }
 

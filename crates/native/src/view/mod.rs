@@ -215,6 +215,7 @@ impl View {
         };
         let item = self.found().map(|it| id.and_then(|id| it.recorder.item(id).cloned()))?;
         let path = path_key(parent, parent_path, name);
+        let leads_to_zone = self.found()?.time_zone.lies_below(&folder.prefix, name);
         let is_mount = matches!(content, Content::Mounted { .. });
         let must_be_folder = layout.is_some() && !is_mount;
         let tables = match (content, &item) {
@@ -229,13 +230,13 @@ impl View {
                 Folder { tree, layout, terms, is_scratch, parent_path, prefix, tables },
             )
         };
-        let mut node = match (id, item) {
+        let node = match (id, item) {
             (_, Some(Item::Symlink(target))) if must_be_folder => {
                 let why = format!("a mount's path leads through {name:?}, a symlink to {target:?}");
                 return Err(Halt::Misuse(why));
             }
             (tree, Some(Item::Folder(_))) => inner(tree, tables),
-            _ if must_be_folder => inner(None, tables),
+            (_, item) if must_be_folder || item.is_none() && leads_to_zone => inner(None, tables),
             (_, Some(Item::Symlink(target))) => {
                 self.with_links(Node::symlink(path, target), &tables, &folder.prefix, name).await?
             }
@@ -252,13 +253,24 @@ impl View {
                     self.with_links(file, &tables, &folder.prefix, name).await?
                 }
             }
-            _ if self.found()?.time_zone.lies_below(&folder.prefix, name) => inner(None, tables),
             _ => return self.miss(parent, name),
         };
+        self.add(parent, name, node, terms).await.map(Some)
+    }
+
+    /// Gives a node that has just been found its time and its mode, and adds it to its folder.
+    async fn add(
+        &self,
+        parent: Index,
+        name: &str,
+        mut node: Node,
+        terms: Terms,
+    ) -> Result<Index, Halt> {
+        let path = path_key(parent, self.found()?.node(parent)?.attributes.path, name);
         node.is_mounted = terms.has_modes && parent != 0;
         self.date(&mut node, path, terms).await?;
         self.give_mode(&mut node, path, terms).await?;
-        self.found()?.add(parent, name, node).map(Some)
+        self.found()?.add(parent, name, node)
     }
 
     fn look_up_withheld(&self, name: &str) -> Result<Option<Index>, Halt> {

@@ -37,7 +37,8 @@ impl TimeZone {
             _ => USUAL[0],
         };
         let names = path.split('/').filter(|it| !["", ".", ".."].contains(it));
-        let mut words = command.args.iter().flat_map(|it| it.split([' ', '\t', '\n', ';', '&', '|', '(']));
+        let mut words =
+            command.args.iter().flat_map(|it| it.split([' ', '\t', '\n', ';', '&', '|', '(']));
         Self {
             path: Vec::from_iter(names).join("/"),
             is_compile: Known::command(&command.args).is_some_and(|it| it.is_compile()),

@@ -141,7 +141,10 @@ impl Guest {
         spec.paths = self.paths_of(&child.args.objects);
         spec.options = overridden(spec.options, &child)?;
         // An older job's parent must spawn the children that its history has.
-        if manifest.is_command() && child.cache.is_none() && self.host.job_rules() >= Rules::Format14 {
+        if manifest.is_command()
+            && child.cache.is_none()
+            && self.host.job_rules() >= Rules::Format14
+        {
             match Invocation::unasked(&spec.args) {
                 Some(args) => spec.args = args,
                 None => spec.options.cache = false,

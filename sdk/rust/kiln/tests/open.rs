@@ -58,7 +58,8 @@ fn children_that_were_in_time_beat_a_timer_though_each_gives_a_stream_many_items
     let count = kiln::testing::run(async {
         let children = [(); 2].map(|()| kiln::spawn(nothing()));
         futures::future::join_all(children.clone()).await;
-        let mut items = FuturesUnordered::from_iter(children).flat_map(|_| futures::stream::iter(0..10));
+        let mut items =
+            FuturesUnordered::from_iter(children).flat_map(|_| futures::stream::iter(0..10));
         let (mut deadline, mut count) = (kiln::time::timer(Duration::ZERO), 0);
         while let Either::Right((Some(_), _)) = select(&mut deadline, items.next()).await {
             count += 1;
@@ -81,6 +82,7 @@ async fn misspell() -> serde_json::Value {
 #[test]
 #[should_panic = "it was joined with the default"]
 fn a_misspelt_field_of_a_result_is_refused() {
-    let joined = kiln::testing::run(async { kiln::Call::<Settings>::named("misspell", &[(); 0]).await });
+    let joined =
+        kiln::testing::run(async { kiln::Call::<Settings>::named("misspell", &[(); 0]).await });
     assert!(joined.is_err(), "it was joined with the default");
 }

@@ -221,7 +221,7 @@ async fn count_in_time(gate: usize, handle: impl AsyncFn()) -> usize {
         steps.push(kiln::spawn(outlast(steps[at].clone())));
     }
     GATES[gate][0].store(true, SeqCst);
-    outlast(steps[39].clone()).await.unwrap();
+    assert!(outlast(steps[39].clone()).await.is_ok());
     let (mut deadline, mut count) = (time::timer(MISSED), 0);
     let mut results = FuturesOrdered::from_iter(steps.into_iter().rev());
     thread::sleep(2 * MISSED);
@@ -248,7 +248,9 @@ async fn the_ends_that_streams_have_taken_delay_only_one_loop_that_polls_a_timer
     FuturesUnordered::from_iter((0..20).map(|_| kiln::spawn(step(17)))).count().await;
     for most_polls in [23, 3] {
         let mut timer = time::timer(Duration::ZERO);
-        let spin = |context: &mut std::task::Context| Poll::Ready((0..most_polls).any(|_| timer.poll_unpin(context).is_ready()));
+        let spin = |context: &mut std::task::Context| {
+            Poll::Ready((0..most_polls).any(|_| timer.poll_unpin(context).is_ready()))
+        };
         assert!(poll_fn(spin).await, "{most_polls}");
     }
 }

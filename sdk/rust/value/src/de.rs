@@ -383,7 +383,13 @@ impl<'de, 'a> Decoder<'de, 'a> {
         self.is_key = false;
         self.nested(|decoder| {
             let outer_keys = mem::take(&mut decoder.keys);
-            let mut items = Items { place: decoder.place.number(0), decoder, count, left: count, is_buffered: false };
+            let mut items = Items {
+                place: decoder.place.number(0),
+                decoder,
+                count,
+                left: count,
+                is_buffered: false,
+            };
             let value = visit(&mut items)?;
             items.decoder.last_keys = mem::replace(&mut items.decoder.keys, outer_keys);
             if items.is_buffered && items.decoder.reading.notes_structs {

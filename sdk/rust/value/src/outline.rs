@@ -113,11 +113,13 @@ pub(crate) fn unwritten_keys<'de>(
     }
     let names = copy.outline.iter().map(|it| it.name.as_bytes());
     // A key that is not text is noted as empty.
-    let written = BTreeSet::from_iter(names.chain(copy.keys.iter().map(|it| &it[..])).chain([&[][..]]));
+    let written =
+        BTreeSet::from_iter(names.chain(copy.keys.iter().map(|it| &it[..])).chain([&[][..]]));
     let mut unwritten = BTreeMap::new();
     for given in buffered {
         let (known, unknown): (Vec<&[u8]>, _) = given.iter().partition(|it| written.contains(*it));
-        let has = |fields: &BTreeSet<&str>, key| str::from_utf8(key).is_ok_and(|it| fields.contains(it));
+        let has =
+            |fields: &BTreeSet<&str>, key| str::from_utf8(key).is_ok_and(|it| fields.contains(it));
         let fitting = structs.values().filter(|fields| known.iter().all(|key| has(fields, key)));
         let fields = BTreeSet::from_iter(fitting.flatten().copied());
         let missing = fields.iter().copied().filter(|it| !known.contains(&it.as_bytes()));

@@ -491,11 +491,11 @@ fn a_misspelt_field_is_refused_though_serde_buffers_its_struct() {
     fn check<T: Serialize + DeserializeOwned>(refused: &[Value], allowed: &[Value]) {
         let read = |given| decode_arguments::<(T,)>(&delivered(encode(&(given,)).unwrap()));
         for given in refused {
-            let refusal = read(given).err().expect(&given.to_string()).to_string();
+            let refusal = read(given).map_or_else(|it| it.to_string(), |_| given.to_string());
             assert!(refusal.contains("no field `levle`"), "{refusal}");
         }
         for given in allowed {
-            let held = serde_json::to_string(&read(given).expect(&given.to_string())).unwrap();
+            let held = serde_json::to_string(&read(given).unwrap()).unwrap();
             assert_eq!(held.contains('3'), given.to_string().contains('3'), "{given}: {held}");
         }
     }
