@@ -27,7 +27,7 @@ Reusing a result only once two runs agree would double the cost of a first build
 | Another WASI program | If it read no real clock and drew no bytes, which the host sees exactly. Two equal ones in one job draw different bytes. |
 | Another native command | If it runs only the plain tools of `known.rs`, none of them is a script, and it did not seek the time zone |
 
-The parent's node marks such a command in its arguments, so modules need no rebuilding, and its key differs from that of one that asked. Marking those that asked was the alternative. It would have changed the keys of `kiln ninja`, `kiln exec` and Python, which always say.
+The parent's node marks such a command in its arguments, so modules need no rebuilding, and its key differs from that of one that asked. Marking those that asked was the alternative. It would have changed the keys of `kiln ninja`, `kiln exec` and native Python tasks, which always say. Python's `kiln.command` sets the mark itself.
 Turning `cache` off at the spawn was rejected too, since arguments of over 64 KiB are in a blob that the parent's node has not read.
 
 No wrong result is reused. A command's old results are under the key that asks, and [format 13's parents are never reused](../../crates/node/src/reuse/entry.rs). A job that began before the upgrade keeps the old rule, so that its parents replay.

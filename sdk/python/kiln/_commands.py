@@ -51,7 +51,7 @@ def command(
     stdin: Blob | None = None,
     cwd: str = "/",
     cores: int = 1,
-    cache: Cache = True,
+    cache: Cache | None = None,
     retries: int = 0,
     labels: Iterable[str] = (),
     memory_bytes: int | None = None,
@@ -60,6 +60,7 @@ def command(
     """A call of a program, whose name is the first of `args`.
 
     `module` is a Blob with a WASI program, or else an image: a Tree, or a name from pyproject.toml.
+    Without `cache`, its result is reused only if it surely owes nothing to the clock or to chance.
     """
     if isinstance(args, str) or not args or not all(isinstance(it, str) for it in args):
         raise TypeError('`args` is a list of strings that begins with the program, as in ["tar", "-x"]')
@@ -67,7 +68,8 @@ def command(
     for it in [module, *(mounts or {}).values()]:
         if not isinstance(it, Object):
             raise TypeError(f"a program, an image or a mount is a Blob or a Tree, not {type(it).__name__}")
-    settings = {"cwd": cwd, "cores": count("cores", cores, least=1), "cache": checked_cache(cache)}
+    cache = None if cache is None else checked_cache(cache)
+    settings = {"cwd": cwd, "cores": count("cores", cores, least=1), "cache": cache}
     settings |= limits(retries, labels, memory_bytes, time_s)
     name = args[0].rpartition("/")[2]
     return command_call(name, module, list(args), env or {}, stdin, mounts or {}, settings, lambda output: output)
@@ -102,6 +104,8 @@ def command_call(
     more = _wire.Map([("cwd", settings.get("cwd", "/")), ("cores", settings["cores"])])
     if settings["cache"] == "shared":
         more.append(("shared", True))
+    if settings["cache"] is None:
+        more.append(("unasked", True))
     if settings.get("observes"):
         more.append(("observes", True))
     lists = {"more_args": args, "more_env": [f"{key}={value}" for key, value in sorted(env.items())]}
