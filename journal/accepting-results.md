@@ -37,7 +37,7 @@ It is safe for the files as they were. But it starts the step later than the use
 begin with `rm -rf site`, and moved a file into `site` while that ran on the farm. The result was rightly thrown away, and the
 step then ran here and deleted the file. Ninja could have started it as late, but did not seem to. So a step now fails if a try
 shows that it would remove or rewrite something outside the build folder that has changed since it was sent (`overtaken.rs`).
-That needs a try that got far enough to show it.
+That needs a try that got far enough to show it, so [what has changed is also copied first](bugs/late-step-deletes-what-no-try-showed.md).
 
 ## Memory, and the job's root
 

@@ -47,6 +47,9 @@ So a project with a `config.h` gets almost nothing from the farm until it commit
 A script that writes a key into a tracked file leaves the same bytes, times and Git state as a user who saves that file. The record of times caught this when Kiln had run the script, and missed it under Ninja 1.11 and after a regeneration. With that record gone, **such a key is always sent, which is worse than before for scripts that Kiln runs.**
 `.kilnignore`, `skip-worktree` or a Git filter keeps it here. `a_key_that_a_script_writes_into_a_tracked_file_stays_here` shows it.
 
+`--upload '**'` has a like gap: it sends what a script made from a secret that the step does not name. To demand a replay of every script's output would close it for steps, but it is the rule without `**`, which the user has asked to be rid of: GLib got 25 steps from the farm under it, against 471.
+To trace what scripts read on the client would miss those that Ninja ran, and the generator's own, whose `config.h` is what `**` is for. Its bytes do not show what was read. `what_a_script_makes_from_a_secret_that_it_does_not_name_stays_here_under_upload_all` is expected to fail.
+
 ## Scripts that had to be adapted
 
 Many reproductions had no Git, so their steps now stay on the client and prove nothing. Copies were changed as follows, and each holds with its control.

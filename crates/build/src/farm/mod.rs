@@ -20,6 +20,7 @@
 //! | `accept` | The one rule by which a result is used. |
 //! | `outputs` | Downloads a result, and puts it in place. |
 //! | `overtaken` | The one case in which a step that was not accepted must not run here. |
+//! | `safekeeping` | Saves what such a step might destroy, if it does run here. |
 //! | `retry`, `memory` | Whether a step that was not accepted gets another try. |
 
 mod accept;
@@ -39,6 +40,7 @@ mod private;
 mod remembered;
 mod replay;
 mod retry;
+mod safekeeping;
 mod session;
 mod sharing;
 mod shortage;
@@ -66,6 +68,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
+pub use self::safekeeping::Safekeeping;
 use self::{
     accept::{Searched, View},
     ccache::Ccache,

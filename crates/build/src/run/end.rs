@@ -58,6 +58,7 @@ impl Failure {
 impl Run<'_, '_, '_> {
     pub(super) fn end_here(&mut self, id: EdgeId, exit: io::Result<Exit>) -> Result<()> {
         let State::Here(start) = self.plan.state(id) else { unreachable!("it had a process") };
+        self.safekeeping.end(id).into_iter().for_each(|it| (self.build.tell)(Event::Warning(it)));
         let project = &self.build.project;
         let is_stopped = |it: ExitStatus| {
             it.code() == Some(STOPPING_CODE)
@@ -175,7 +176,8 @@ impl Run<'_, '_, '_> {
         let id = ticket.id.0;
         let step = self.build.project.ready_step(id);
         let placer = self.placer.as_mut().expect("it has answered");
-        if self.build.options.image.is_some() && placer.uses_toolchain(step) {
+        let uses_toolchain = placer.uses_toolchain(step);
+        if self.build.options.image.is_some() && uses_toolchain {
             placer.farm.failed_here(step);
             // An object from this machine's compiler would pass for one from the image's ever after.
             let reason = format!(
@@ -184,6 +186,11 @@ impl Run<'_, '_, '_> {
             self.fail_on_farm(ticket, &reason, messages);
         } else {
             self.tell_why_here(id, reason);
+            if let State::OnFarm(sent) = self.plan.state(id)
+                && !uses_toolchain
+            {
+                self.safekeeping.fall_back(id, sent.time_ns, self.began.elapsed() - sent.elapsed);
+            }
             self.plan.set_state(id, State::Ready);
             self.queue.admit(Ticket { is_urgent: !messages.is_empty(), route, ..ticket });
         }

@@ -31,7 +31,7 @@ use tokio::{
 use crate::{
     Build, Event, Strategy,
     error::{At, Error, Result},
-    farm::{News, Placement},
+    farm::{News, Placement, Safekeeping},
     logs::Clock,
     plan::{Origin, Plan, Stale, Start, State},
 };
@@ -50,6 +50,7 @@ pub struct Run<'a, 'b, 'c> {
     /// While this step runs, and until then, nothing is sent. See [`Queue::divide`].
     canary: Option<(EdgeId, Instant)>,
     helping: Helping,
+    safekeeping: Safekeeping,
     jobserver: Option<Jobserver>,
     began: Instant,
     clock: Clock,
@@ -91,6 +92,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
             processes: JoinSet::new(),
             canary: None,
             helping: Helping::default(),
+            safekeeping: Safekeeping::default(),
             began: Instant::now(),
             failures: Vec::new(),
             error: None,
@@ -289,6 +291,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
     }
 
     fn start_here(&mut self, Ticket { id: Reverse(id), route, .. }: Ticket) -> Result<()> {
+        self.safekeeping.start(&self.build.project, id)?;
         let start = self.now()?;
         let Build { project, logs, options, interrupt, counts, .. } = &mut *self.build;
         let step = project.ready_step(id);

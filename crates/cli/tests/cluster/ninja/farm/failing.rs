@@ -43,6 +43,30 @@ fn a_step_fails_rather_than_start_late_and_delete_what_was_moved_into_its_way() 
 }
 
 #[test]
+fn what_a_late_step_deletes_is_saved_if_it_was_moved_there_and_no_try_could_show_that() {
+    let site = site_on("--nodes 1 --set memory_bytes=17179869184");
+    site.write("src/a.c", "");
+    site.write("site/old.h", "");
+    site.write("drafts/thesis", "my only copy");
+    // Only the sandbox sets this variable.
+    site.describe(&format!(
+        "{RULES}build a.o: cc ../src/a.c\n\
+         build out: do\n  line = [ -z \"$$KILN_MAX_SOCKETS\" ] || sleep 1000; rm -r ../site; touch out"
+    ));
+    let mut running = site.start_kiln(&["--timeout", "10s", "out"]);
+    wait_until("the job has begun", || site.cluster.running() > 0);
+    std::fs::rename(site.path("drafts"), site.path("site/drafts")).unwrap();
+    site.write("src/new.c", "");
+    site.cluster.kill("n0");
+    assert!(running.finish().0, "{}", running.stderr());
+    let said = running.stderr();
+    let saved = said.split("what you had is saved in ").nth(1).and_then(|it| it.lines().next());
+    let copy = |name| format!("{}{}", saved.expect(&said), site.path(name));
+    assert_eq!(std::fs::read_to_string(copy("site/drafts/thesis")).unwrap(), "my only copy");
+    assert!(!std::fs::exists(copy("src/new.c")).unwrap());
+}
+
+#[test]
 fn a_step_that_is_refused_a_socket_runs_here_whether_it_would_back_off_or_go_on() {
     let site = site_on("--nodes 1 --set memory_bytes=17179869184");
     let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
