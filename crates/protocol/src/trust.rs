@@ -138,6 +138,28 @@ pub struct Redeem {
 }
 shard_call!(Redeem, "trust.redeem", Invitee, Result<InvitationShare, TrustError>, |_, _| REGISTRY_SHARD);
 
+/// The secrets of some invitations' shares, by the invitations' ids.
+pub type InvitationSecrets = std::collections::BTreeMap<[u8; 16], [u8; 32]>;
+
+/// From shard 0's leader to the node of one of its replicas, which keeps invitations' secrets only in memory.
+/// The reply has the secrets that were asked for, as far as the node has them.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum ShareSecrets {
+    /// Keep these.
+    Keep(InvitationSecrets),
+    /// Give these.
+    Give(Vec<[u8; 16]>),
+    /// This one has been used.
+    Forget([u8; 16]),
+}
+
+impl Call for ShareSecrets {
+    const METHOD: &'static str = "trust.share_secrets";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Reply = InvitationSecrets;
+}
+
 /// Gives one node a later certificate for the key that it has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renew {

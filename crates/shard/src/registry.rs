@@ -1,6 +1,8 @@
 //! Who is enrolled, invited and revoked. It is replicated. Shards other than shard 0 have only the
 //! revocations, which are copied to them.
 
+pub(crate) mod secrets;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use kiln_net::{InvitationShare, Principal, Revoked, Role, pool_of, pool_prefix};
@@ -47,7 +49,7 @@ impl PoolToken {
 struct InvitationRecord {
     id: [u8; 16],
     claim: Option<[u8; 16]>,
-    /// The cluster's share of the secret. It is erased once the node has joined.
+    /// The cluster's share, without the secret that [`secrets`] keeps. It is erased once the node has joined.
     share: Option<InvitationShare>,
     /// Processes with a replica of this shard. The invitation can be claimed only while one of them
     /// still runs, as `leader/invitations.rs` explains. One from before format 10 starts with none.
@@ -240,6 +242,11 @@ impl Registry {
         self.invitations.values().any(|it| it.can_add_witnesses(running))
     }
 
+    /// The invitations that nobody has claimed.
+    pub(crate) fn open_invitations(&self) -> Vec<[u8; 16]> {
+        self.invitations.values().filter(|it| it.is_open()).map(|it| it.id).collect()
+    }
+
     /// Returns the cluster's share of an invitation, unless another caller has claimed it.
     pub(crate) fn share_for(
         &self,
@@ -277,12 +284,11 @@ impl Registry {
 
     /// The subject's current generation. Credentials of earlier generations are revoked.
     pub(crate) fn generation(&self, subject: &Principal) -> u32 {
-        match subject {
-            Principal::Person(_) => {
-                self.own_generation(subject).max(self.own_generation(&Principal::everyone()))
-            }
-            Principal::Node(_) => self.own_generation(subject),
-        }
+        let all = match subject {
+            Principal::Person(_) => Principal::everyone(),
+            Principal::Node(_) => Principal::every_node(),
+        };
+        self.own_generation(subject).max(self.own_generation(&all))
     }
 
     /// The same, but for the ending of everyone's credentials.

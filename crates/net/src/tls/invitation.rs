@@ -41,6 +41,23 @@ pub struct InvitationShare {
     pub(super) certificates_pem: [String; 2],
 }
 
+impl InvitationShare {
+    /// Takes out the secret part, and leaves the certificates.
+    pub fn take_secret(&mut self) -> [u8; 32] {
+        std::mem::take(&mut self.bytes)
+    }
+
+    /// Whether its secret has not been taken out.
+    pub fn has_secret(&self) -> bool {
+        self.bytes != [0; 32]
+    }
+
+    /// The same, with its secret put back.
+    pub fn with_secret(self, bytes: [u8; 32]) -> Self {
+        Self { bytes, ..self }
+    }
+}
+
 impl Authority {
     /// Invites `node` to join within `time`.
     pub fn invite(

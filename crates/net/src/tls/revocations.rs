@@ -33,6 +33,17 @@ impl Principal {
     pub fn everyone() -> Self {
         Self::Person("*".into())
     }
+
+    /// Likewise for all nodes, but for a pool's and those that are [spared](Self::spared).
+    pub fn every_node() -> Self {
+        Self::Node("*".into())
+    }
+
+    /// The entry that exempts a node from [`Self::every_node`], up to the entry's generation. It sorts
+    /// before that one, so that a list which is sent in parts has it first.
+    pub fn spared(node: &str) -> Self {
+        Self::Node(format!("!{node}"))
+    }
 }
 
 impl From<&Peer> for Principal {
@@ -73,7 +84,17 @@ type Vouchers = Vec<(Principal, u32)>;
 
 impl RevocationState {
     fn revokes(&self, vouchers: &Vouchers) -> bool {
-        vouchers.iter().any(|(subject, generation)| self.revoked.get(subject) > Some(generation))
+        let is_spared = || match &vouchers[0].0 {
+            Principal::Node(name) => {
+                self.revoked.get(&Principal::spared(name))
+                    >= self.revoked.get(&Principal::every_node())
+            }
+            Principal::Person(_) => false,
+        };
+        vouchers.iter().any(|(subject, generation)| {
+            self.revoked.get(subject) > Some(generation)
+                && !(*subject == Principal::every_node() && is_spared())
+        })
     }
 }
 
@@ -137,6 +158,10 @@ impl Revocations {
         let people =
             vouchers.iter().filter(|it| matches!(it.0, Principal::Person(_)) && !who.is_endorsed);
         vouchers.extend(people.map(|it| it.1).min().map(|it| (Principal::everyone(), it)));
+        // A pool's node ends with the person who made its token.
+        if matches!(vouchers[..], [(Principal::Node(_), _)]) {
+            vouchers.push((Principal::every_node(), who.generation));
+        }
         let mut state = self.0.lock();
         if state.revokes(&vouchers) {
             return Err(NetError::Revoked(who.holder.name.clone()));

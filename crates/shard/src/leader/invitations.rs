@@ -6,13 +6,15 @@
 
 use std::time::Duration;
 
+use kiln_net::Network;
+use kiln_protocol::NotLeader;
 use kiln_types::{NodeId, NodeRef};
 use tokio::time::Instant;
 
-use super::{AfterCommit, Leader};
+use super::{Leader, LeaderCall};
 use crate::{
-    registry::RegistryCommand,
-    state::{ShardState, StateChange},
+    registry::{RegistryCommand, secrets},
+    state::ShardState,
 };
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
@@ -47,10 +49,25 @@ impl Leader {
         }
         self.witnesses_reviewed_at = now;
         let running = self.running_replicas(state);
-        if state.registry.can_add_witnesses(&running) {
-            let change = StateChange::Registry(RegistryCommand::Witness(running));
-            self.proposals.propose_change(change, AfterCommit::Nothing);
+        if !state.registry.can_add_witnesses(&running) {
+            return;
         }
+        let (network, inbox, ids) =
+            (self.network(), self.io.inbox.clone(), state.registry.open_invitations());
+        tokio::spawn(async move {
+            let informed = secrets::pool(&network, &running, ids).await;
+            let command = Box::new(RegistryCommand::Witness(informed.clone()));
+            if inbox.ask(move |_, state| state.registry.can_add_witnesses(&informed)).await? {
+                inbox
+                    .call(|reply| LeaderCall::WriteRegistry { command, event: None, reply })
+                    .await?;
+            }
+            Ok::<_, NotLeader>(())
+        });
+    }
+
+    pub(crate) fn network(&self) -> Network {
+        self.io.leaders.network().clone()
     }
 
     pub(crate) fn is_claimable(&self, state: &ShardState, node: &str, id: [u8; 16]) -> Claimable {

@@ -28,7 +28,7 @@ pub(super) struct LeaderIo {
     /// Finds and calls the leaders of all shards.
     pub(super) leaders: Leaders,
     pub(super) services: Arc<dyn ShardServices>,
-    inbox: Inbox,
+    pub(super) inbox: Inbox,
     claim_batchers: ClaimBatchers,
 }
 

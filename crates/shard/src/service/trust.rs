@@ -16,7 +16,10 @@ use kiln_types::NodeId;
 use crate::{
     LocalShards,
     leader::{Claimable, Inbox, LeaderCall},
-    registry::RegistryCommand,
+    registry::{
+        RegistryCommand,
+        secrets::{self, NoSecret},
+    },
     state::ShardState,
 };
 
@@ -28,6 +31,7 @@ pub(crate) fn add_routes(shards: &LocalShards, router: &mut Router) {
     shards.route(router, copy_revocation);
     shards.route(router, redeem);
     shards.route(router, invite);
+    secrets::add_route(router);
     shards.route(router, |inbox, _, ListPeople| async move {
         inbox.ask_confirmed(|_, state| state.registry.people()).await
     });
@@ -102,8 +106,11 @@ async fn copy_revocation(
 }
 
 /// The token is given out only once the invitation has witnesses, so no backup can have it without.
-async fn invite(inbox: Inbox, peer: Arc<Peer>, invite: Invite) -> Result<(), NotLeader> {
-    let running = inbox.ask(|leader, state| leader.running_replicas(state)).await?;
+async fn invite(inbox: Inbox, peer: Arc<Peer>, mut invite: Invite) -> Result<(), NotLeader> {
+    let (network, running) =
+        inbox.ask(|leader, state| (leader.network(), leader.running_replicas(state))).await?;
+    let secret = [(invite.id, invite.share.take_secret())].into();
+    let running = secrets::hand_out(&network, &running, secret).await;
     if running.is_empty() {
         return Err(NotLeader);
     }
@@ -131,7 +138,19 @@ async fn redeem(inbox: Inbox, peer: Arc<Peer>, redeem: Redeem) -> TrustReply<Inv
         Claimable::NotYet => return Err(NotLeader),
         Claimable::Void => return Ok(Err(TrustError::TokenWithdrawn)),
     }
-    inbox.ask(move |_, state| state.registry.share_for(&peer.name, &redeem)).await
+    let share =
+        match inbox.ask(move |_, state| state.registry.share_for(&peer.name, &redeem)).await? {
+            Ok(share) if !share.has_secret() => share,
+            // An earlier format logged the whole share.
+            answer => return Ok(answer),
+        };
+    let (network, running) =
+        inbox.ask(|leader, state| (leader.network(), leader.running_replicas(state))).await?;
+    match secrets::spend(network, running, id).await {
+        Ok(secret) => Ok(Ok(share.with_secret(secret))),
+        Err(NoSecret::NotYet) => Err(NotLeader),
+        Err(NoSecret::Gone) => Ok(Err(TrustError::TokenWithdrawn)),
+    }
 }
 
 fn has_joined(state: &ShardState, subject: &Principal) -> bool {

@@ -5,6 +5,7 @@ use std::{fs, net::TcpListener, process::Command};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use kiln_client::JoinToken;
 use kiln_net::{Lane, NetError, Runtimes, Tls};
+use kiln_protocol::{pools::InvitePool, trust::Invite};
 use rustix::process::Signal;
 
 use super::*;
@@ -88,6 +89,49 @@ fn a_used_token_is_refused_after_every_disk_is_restored_from_before_its_use() {
     fs::remove_dir_all(&disks).and_then(|()| fs::rename(backup, disks)).unwrap();
     cluster.up();
     join(&cluster, &token, "thief").fails("token_withdrawn");
+}
+
+/// Whether any replica's files have the secret of `share`. They must have its token's `id`.
+fn is_on_a_disk(cluster: &Cluster, id: [u8; 16], mut share: kiln_net::InvitationShare) -> bool {
+    let ledgers = NODES.map(|it| cluster.node(it).dir.unwrap().join("ledger"));
+    let files = ledgers.iter().flat_map(|it| fs::read_dir(it).unwrap());
+    let files = Vec::from_iter(files.filter_map(|it| fs::read(it.unwrap().path()).ok()));
+    let has = |part: &[u8]| files.iter().any(|it| it.windows(part.len()).any(|it| it == part));
+    assert!(has(&id));
+    has(&share.take_secret())
+}
+
+fn authority_of(cluster: &Cluster) -> kiln_net::Authority {
+    kiln_net::Authority::from_pem(&fs::read_to_string(cluster.dir.join("authority.pem")).unwrap())
+        .unwrap()
+}
+
+#[tokio::test]
+async fn no_disk_has_what_would_make_a_nodes_token_work_again() {
+    let cluster = Cluster::start();
+    let client = cluster.client().await;
+    let node = client.enrol("n3", kiln_net::Role::Node).await.unwrap();
+    let (invitation, share) = authority_of(&cluster).invite(&node, node.time_left()).unwrap();
+    let invite = Invite { name: "n3".into(), id: invitation.id, share: share.clone() };
+    client.leaders().call(&invite).await.unwrap();
+    assert!(!is_on_a_disk(&cluster, invitation.id, share));
+}
+
+/// An open bug, which `docs/known-issues.md` describes.
+#[tokio::test]
+#[should_panic = "it is on a disk"]
+async fn no_disk_has_what_would_let_a_pools_token_sign_by_itself() {
+    let cluster = Cluster::start();
+    let client = cluster.client().await;
+    let own = kiln_net::Credential::load(&cluster.dir.join("operator.pem")).unwrap();
+    let (invitation, share) =
+        authority_of(&cluster).invite_pool(&own, "spot", 0, own.identity().time_left()).unwrap();
+    let invite =
+        Invite { name: kiln_net::pool_prefix("spot"), id: invitation.id, share: share.clone() };
+    let terms =
+        InvitePool { invite, limit: 1, expires_s: u64::MAX, sponsor: own.holder().name.clone() };
+    client.leaders().call(&terms).await.unwrap();
+    assert!(!is_on_a_disk(&cluster, invitation.id, share), "it is on a disk");
 }
 
 #[test]

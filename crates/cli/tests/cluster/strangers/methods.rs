@@ -120,7 +120,7 @@ async fn of_all_that_a_node_serves_a_user_may_use_only_what_is_listed_here() {
         Vec::from_iter(methods.into_iter().filter(|(method, _)| method.starts_with("trust.")));
     assert_eq!(
         open_to(&credential_of(&cluster, "n1"), to, &trust).await,
-        listed(&[&["trust.redeem"]])
+        listed(&[&["trust.redeem", "trust.share_secrets"]])
     );
 }
 
