@@ -7,6 +7,7 @@
 **Fix.** Credentials are kept only if `name-changes.seal` has the record's time of last change, which no copy can set. Each append renews a seal that was good, under a lock. `kiln cluster up` still goes by the mark, so that an upgraded local cluster recovers by itself.
 A `chmod`, `chown` or hard link of the record, or a crash during an append, breaks the seal too. The next restore then ends every person's credential, unless it has `--keep-credentials`.
 
-**Test.** `a_record_that_is_unmarked_or_was_written_over_is_not_whole_and_nor_is_its_heir`.
+**That fix was not enough.** A snapshot of the whole file system that is rolled back takes the times with it, so nothing in the folder can show that.
+The mark and the seal are gone, and [every such recovery now ends the credentials](../revoked-stays-revoked.md#the-folder-proves-nothing).
 
-**Still open.** A snapshot of the whole file system that is rolled back takes the times with it, so nothing in the folder can show that.
+**Test.** `a_restore_from_an_old_copy_of_the_folder_ends_every_credential`.

@@ -7,20 +7,14 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    time::UNIX_EPOCH,
 };
 
 use kiln_protocol::backup::Enrolment;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result, manifest::SavedName};
-
-/// Has the record's inode and time of birth, which no copy of it has.
-const MARK: &str = "name-changes.mark";
-/// Has the same, and the time of the record's last change, for as long as only Kiln has changed it.
-const SEAL: &str = "name-changes.seal";
 
 /// The file `name-changes.jsonl` in a cluster's folder. It is only ever appended to.
 pub struct NameChanges {
@@ -47,15 +41,9 @@ impl NameChanges {
         self.append(&Vec::from_iter(names.into_iter().map(change)))
     }
 
-    /// Adds all that `other` has, and is the original only if that was.
+    /// Adds all that `other` has.
     pub fn inherit(&self, other: &Self) -> Result<()> {
-        self.append(&other.read()?)?;
-        if other.is_whole() {
-            return self.mark_as_original();
-        }
-        self.write_note(SEAL, "")?;
-        let stamp = self.stamp().map_err(Error::at(&self.path))?;
-        self.write_note(MARK, if other.is_copy() { "a copy" } else { &stamp })
+        self.append(&other.read()?)
     }
 
     /// Every line about the cluster whose authority has this id.
@@ -64,75 +52,16 @@ impl NameChanges {
         Ok(lines.map(|it| Enrolment::from(&it.name)).collect())
     }
 
-    /// Whether it has been copied or deleted since it was marked, and so may lack later lines.
-    pub fn is_copy(&self) -> bool {
-        match fs::read_to_string(self.folder.join(MARK)) {
-            Ok(mark) => self.stamp().ok() != Some(mark),
-            Err(error) => error.kind() != io::ErrorKind::NotFound,
-        }
-    }
-
-    /// Whether it is sure to have every line: it was marked, and nothing but Kiln has changed it since.
-    pub fn is_whole(&self) -> bool {
-        let sealed = fs::read_to_string(self.folder.join(SEAL));
-        sealed.is_ok_and(|sealed| self.seal().is_ok_and(|it| it == sealed))
-    }
-
-    /// Notes that it lacks nothing that matters, so that a later copy can be told from it.
-    pub fn mark_as_original(&self) -> Result<()> {
-        self.append(&[])?;
-        self.write_note(MARK, &self.stamp().map_err(Error::at(&self.path))?)?;
-        self.renew_seal()
-    }
-
-    /// The same, for the folder of an earlier release, which has no mark.
-    pub fn mark_if_unmarked(&self) -> Result<()> {
-        if self.folder.join(MARK).exists() { Ok(()) } else { self.mark_as_original() }
-    }
-
-    fn stamp(&self) -> io::Result<String> {
-        let file = fs::metadata(&self.path)?;
-        let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-        Ok(format!("{} {}\n", file.ino(), born.unwrap_or_default().as_nanos()))
-    }
-
-    /// No program that writes a copy over the record can put this time back.
-    fn seal(&self) -> io::Result<String> {
-        let file = fs::metadata(&self.path)?;
-        Ok(format!("{}{} {}\n", self.stamp()?, file.ctime(), file.ctime_nsec()))
-    }
-
-    fn renew_seal(&self) -> Result<()> {
-        self.write_note(SEAL, &self.seal().map_err(Error::at(&self.path))?)
-    }
-
-    /// A mark or seal that is cut short matches nothing, which is safe.
-    fn write_note(&self, name: &str, text: &str) -> Result<()> {
-        let path = self.folder.join(name);
-        let write = || {
-            let mut file =
-                File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
-            file.write_all(text.as_bytes())?;
-            file.sync_all()?;
-            File::open(&self.folder)?.sync_all()
-        };
-        write().map_err(Error::at(&path))
-    }
-
-    /// It holds a lock, so that commands that run at the same time do not break each other's seals.
     fn append(&self, changes: &[NameChange]) -> Result<()> {
         let line = |it| serde_json::to_string(it).expect("plain data always encodes") + "\n";
         let opened = File::options().append(true).create(true).mode(0o600).open(&self.path);
         let mut file = opened.map_err(Error::at(&self.path))?;
-        file.lock().map_err(Error::at(&self.path))?;
-        let was_whole = self.is_whole();
         let mut write = || {
             file.write_all(String::from_iter(changes.iter().map(line)).as_bytes())?;
             file.sync_all()?;
             File::open(&self.folder)?.sync_all()
         };
-        write().map_err(Error::at(&self.path))?;
-        if was_whole { self.renew_seal() } else { Ok(()) }
+        write().map_err(Error::at(&self.path))
     }
 
     /// A damaged line may have been a revocation, so it is not skipped.
@@ -174,50 +103,6 @@ mod tests {
         names.extend(changes.under(7).unwrap());
         let names = Vec::from_iter(names.iter());
         assert_eq!(names, [person("ada", 1, user), person("bob", 1, None)]);
-    }
-
-    #[test]
-    fn a_copy_is_told_from_the_original_even_by_its_heirs() {
-        let folders = [(); 4].map(|()| tempfile::tempdir().unwrap());
-        let [original, copy, heir, copys_heir] =
-            folders.each_ref().map(|it| NameChanges::of(it.path()));
-        original.mark_if_unmarked().unwrap();
-        for name in [MARK, "name-changes.jsonl"] {
-            fs::copy(original.folder.join(name), copy.folder.join(name)).unwrap();
-        }
-        original.add(7, [person("ada", 1, None)]).unwrap();
-        copy.mark_if_unmarked().unwrap();
-        heir.inherit(&original).unwrap();
-        copys_heir.inherit(&copy).unwrap();
-        assert_eq!(
-            [&original, &copy, &heir, &copys_heir].map(|it| it.is_copy()),
-            [false, true, false, true]
-        );
-        fs::remove_file(&original.path).unwrap();
-        assert!(original.is_copy());
-    }
-
-    #[test]
-    fn a_record_that_is_unmarked_or_was_written_over_is_not_whole_and_nor_is_its_heir() {
-        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let [record, heir] = folders.each_ref().map(|it| NameChanges::of(it.path()));
-        let is_whole = || {
-            heir.inherit(&record).unwrap();
-            [record.is_whole(), heir.is_whole()]
-        };
-        record.add(7, [person("ada", 0, Some(Role::User))]).unwrap();
-        assert_eq!(is_whole(), [false; 2]);
-        record.mark_if_unmarked().unwrap();
-        let paths = [MARK, SEAL, "name-changes.jsonl"].map(|it| record.folder.join(it));
-        let copies = paths.each_ref().map(|it| fs::read(it).unwrap());
-        // A file's times move in steps of up to 10 ms.
-        std::thread::sleep(std::time::Duration::from_millis(30));
-        record.add(7, [person("ada", 1, None)]).unwrap();
-        assert_eq!(is_whole(), [true; 2]);
-        paths.iter().zip(copies).for_each(|(path, copy)| fs::write(path, copy).unwrap());
-        record.add(7, [person("bob", 1, None)]).unwrap();
-        record.mark_if_unmarked().unwrap();
-        assert_eq!(is_whole(), [false; 2]);
     }
 
     #[test]

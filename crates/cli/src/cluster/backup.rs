@@ -65,10 +65,6 @@ impl std::error::Error for Incomplete {}
 
 pub async fn backup(context: &Context, BackupArgs { output, quick }: BackupArgs) -> Result<()> {
     let client = context.connect().await?;
-    if let Some(dir) = context.cluster_dir().ok().filter(|it| it.join(AUTHORITY_FILE).exists()) {
-        // The folder is copied with each backup. One that cannot be written records no change either.
-        _ = NameChanges::of(&dir).mark_if_unmarked();
-    }
     let summary = kiln_backup::save(&client, &output, quick, progress()).await.map_err(unwrap)?;
     for file in &summary.damaged_files {
         note(format!(
@@ -158,8 +154,7 @@ async fn start_shards(
         ensure_spares_all()?;
         // A cluster that was planned afresh has no credentials from before.
         if file.bootstrapped || folder.awaits_restore() || is_same_authority {
-            let spared = file.nodes.iter().map(|it| Principal::Node(it.name.clone())).collect();
-            lost.end_credentials_if_unsure(&known, Some(&spared))?;
+            lost.end_credentials(&known, Some(&running))?;
         }
         ensure!(lost.exchange(&network, planned, &known).await? == planned.len(), NODE_IS_SILENT);
         lost.tell(&network, others, &known).await.map(drop)

@@ -8,8 +8,6 @@
 //! first-node.toml              what new nodes start from, once the first node has been removed
 //! removed/NAME.1/              the configuration and the revoked credential of a removed node
 //! name-changes.jsonl           who was added or revoked from here, in case shard 0 loses that
-//! name-changes.mark            tells that file from a copy of it
-//! name-changes.seal            tells whether anything but Kiln has changed that file
 //! awaits-names                 a forced recovery has yet to give those changes to shard 0
 //! awaits-restore               only `kiln cluster restore` may bootstrap the shards
 //! unfinished-files             lists what an interrupted command may have written

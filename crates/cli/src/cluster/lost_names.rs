@@ -1,9 +1,9 @@
 //! Keeps the revoked out when shard 0 starts again without some of its commits, in a restore or a forced
 //! recovery.
 //!
-//! The cluster's folder has every revocation that was made from it. So people's credentials stay valid only
-//! if none can have been made elsewhere: the folder is not a copy, and nobody else is an operator. Otherwise
-//! they all end. Each step is written to the folder first, so a command that is repeated finishes it.
+//! Nothing that is left can show that it has every revocation, so all earlier credentials end, but for those
+//! of the nodes that the recovery runs on. Each step is written to the cluster's folder first, so a command
+//! that is repeated finishes it.
 
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
@@ -17,7 +17,6 @@ use kiln_protocol::{
     backup::{AdoptRevoked, Enrolment},
     session::PROBE_TIMEOUT,
 };
-use kiln_types::FIRST_OPERATOR;
 use tokio::time::timeout;
 
 use super::folder::ClusterFolder;
@@ -27,8 +26,8 @@ const SPREAD_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct KeepCredentials {
-    /// Lets people's credentials go on working, even if Kiln cannot be sure that it knows of every
-    /// revocation. Revoke again whoever was revoked lately from another folder.
+    /// Lets people's credentials go on working, and after a restore nodes' too, unless this folder or a
+    /// node knows that they were revoked. Revoke again whoever was revoked lately from another folder.
     #[arg(long)]
     keep_credentials: bool,
 }
@@ -54,10 +53,7 @@ pub fn begin_record(
     (authority, generation): (u64, u32),
 ) -> Result<()> {
     let changes = NameChanges::of(folder.path());
-    let Some(old) = replaces else {
-        changes.mark_as_original()?;
-        return folder.end_wait_for_restore();
-    };
+    let Some(old) = replaces else { return folder.end_wait_for_restore() };
     changes.inherit(&NameChanges::of(old.path()))?;
     let at = |node: &NodeEntry, role| Enrolment {
         subject: Principal::Node(node.name.clone()),
@@ -113,60 +109,48 @@ impl<'a> LostNames<'a> {
         Ok(lists.len())
     }
 
-    /// Ends every person's credential and those of the nodes that are not `spared`, unless the folder and
-    /// `known` must have every revocation. With no such list, it spares every node.
-    pub fn end_credentials_if_unsure(
-        &self,
-        known: &Names,
-        spared: Option<&BTreeSet<Principal>>,
-    ) -> Result<()> {
-        let names = self.with(known)?;
-        let Some(doubt) = self.doubt(known, &names)?.filter(|_| !self.keep.keep_credentials) else {
+    /// Ends every person's credential. Given the `planned` nodes of a restore, it ends every other node's too.
+    pub fn end_credentials(&self, known: &Names, planned: Option<&[Identity]>) -> Result<()> {
+        if self.keep.keep_credentials {
             return Ok(());
-        };
+        }
         ensure!(
             self.folder.path().join(AUTHORITY_FILE).exists(),
             "revocations may be lost, and only the folder that has {AUTHORITY_FILE} can make up for that; \
              run this there, or add --keep-credentials"
         );
+        let names = self.with(known)?;
         let latest = names.iter().map(|it| it.generation).max().unwrap_or(0);
         let generation = fresh_generation().max(latest.saturating_add(1));
         self.issue_own_again(&names, generation)?;
-        let is_ended = |it: &Principal| {
-            matches!(it, Principal::Node(_)) && spared.is_some_and(|all| !all.contains(it))
-        };
-        let nodes =
-            names.iter().filter(|it| it.role.is_some()).map(|it| it.subject).filter(is_ended);
-        self.changes.add(
-            self.authority,
-            nodes.chain([Principal::everyone()]).map(|it| revocation((it, generation))),
-        )?;
-        self.changes.mark_as_original()?;
-        note(format!(
-            "{doubt}, so Kiln cannot be sure who was revoked, and has ended every other person's credential; \
-             give each a new one with `kiln cluster add-user`, and run `add-pool` for each pool"
-        ));
+        let nodes = planned.map(|it| self.endings_of_nodes(&names, it, generation));
+        let all = nodes.into_iter().flatten().chain([(Principal::everyone(), generation)]);
+        self.changes.add(self.authority, all.map(revocation))?;
+        note(
+            "revocations may have been lost, so every other person's credential has been ended; give each a \
+             new one with `kiln cluster add-user`, and run `add-pool` for each pool",
+        );
         Ok(())
     }
 
-    /// Why a revocation may have been made that the folder lacks.
-    fn doubt(&self, known: &Names, names: &Names) -> Result<Option<String>> {
-        if !self.changes.is_whole() || !self.folder.path().join(AUTHORITY_FILE).exists() {
-            return Ok(Some("this folder may be a copy of the cluster's own".into()));
-        }
-        // An operator who was revoked from here may have revoked others just before. If the cluster still
-        // knows of the one revocation, it knows of those too.
-        let ever = self.changes.under(self.authority)?.into_iter();
-        let ever = ever.filter(|it| it.generation >= known.generation(&it.subject));
-        let first = Principal::Person(FIRST_OPERATOR.into());
-        let mut all = ever.chain(names.iter().filter(|it| it.subject != first));
-        let ended_before = names.generation(&Principal::everyone());
-        Ok(all.find(|it| it.role == Some(Role::Operator) && it.generation >= ended_before).map(
-            |it| {
-                let (Principal::Person(name) | Principal::Node(name)) = it.subject;
-                format!("`{name}` has been an operator with another folder")
-            },
-        ))
+    /// The entries that end every node's credential from before `now`, but for those of `planned`.
+    fn endings_of_nodes(
+        &self,
+        names: &Names,
+        planned: &[Identity],
+        now: u32,
+    ) -> Vec<(Principal, u32)> {
+        // The nodes of a plan that replaces another are later than all of that one's, and need no exemption.
+        let replacing =
+            planned.iter().map(|it| it.generation).min().filter(|_| self.folder.awaits_restore());
+        let first = replacing.unwrap_or(now).max(names.generation(&Principal::every_node()));
+        let spared = planned.iter().filter(|it| it.generation < first);
+        let spared = spared.map(|it| (Principal::spared(&it.holder.name), first));
+        // The registry forgets that these are enrolled only if they are revoked by name.
+        let own = BTreeSet::from_iter(planned.iter().map(|it| Principal::from(&it.holder)));
+        let others = names.iter().filter(|it| it.role.is_some()).map(|it| it.subject);
+        let others = others.filter(|it| matches!(it, Principal::Node(_)) && !own.contains(it));
+        spared.chain(others.map(|it| (it, now))).chain([(Principal::every_node(), first)]).collect()
     }
 
     /// Replaces the folder's own credential, and the one that this command was given.
@@ -186,7 +170,7 @@ impl<'a> LostNames<'a> {
     /// Call this before shard 0 is forced to go on without some commits, and [`Self::after_forcing`] after.
     pub async fn before_forcing(&self, network: &Network, nodes: &[SocketAddr]) -> Result<()> {
         let none = Names::default();
-        self.end_credentials_if_unsure(&none, None)?;
+        self.end_credentials(&none, None)?;
         self.folder.set_awaits_names(true)?;
         self.exchange(network, nodes, &none).await.map(drop)
     }
@@ -199,9 +183,6 @@ impl<'a> LostNames<'a> {
         let client = self.operator().await?;
         let kept = Names::of(&client).await?;
         self.exchange(client.leaders().network(), nodes, &kept).await?;
-        // The registry may have operators from before the folder kept a record.
-        self.end_credentials_if_unsure(&kept, None)?;
-        let client = self.operator().await?;
         self.with(&kept)?.give_to(&client).await?;
         // Another shard may have yet to be forced, and its nodes have the list from shard 0 meanwhile.
         match timeout(SPREAD_WITHIN, Names::spread(&client)).await {

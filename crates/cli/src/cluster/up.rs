@@ -210,14 +210,18 @@ async fn keep_recovering(folder: &ClusterFolder, file: &ClusterFile) -> anyhow::
     }
 }
 
-/// Whether the folder is sure that no node but its own has ever been added or invited.
+/// Whether the folder has never added or invited a node but its own. A copy of the folder has its disks
+/// from the same moment as its record, so it can tell that too.
 fn has_only_local_nodes(folder: &ClusterFolder, file: &ClusterFile, cluster_id: u64) -> bool {
     let changes = NameChanges::of(folder.path());
     let is_local = |it: &Enrolment| match &it.subject {
+        // A restore has ended all other nodes, and spared these.
+        all if *all == Principal::every_node() => true,
+        one if local(file).any(|node| *one == Principal::spared(&node.name)) => true,
         Principal::Node(name) => local(file).any(|node| node.name == *name),
         Principal::Person(_) => true,
     };
-    !changes.is_copy() && changes.under(cluster_id).is_ok_and(|all| all.iter().all(is_local))
+    changes.under(cluster_id).is_ok_and(|all| all.iter().all(is_local))
 }
 
 /// How many of the folder's nodes answer at their addresses. It fails if another process does. A copy

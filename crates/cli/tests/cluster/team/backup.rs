@@ -140,7 +140,7 @@ fn a_cluster_that_has_lost_every_disk_comes_back_with_its_users_credentials() {
 
     operator.kiln("cluster down").ok();
     fs::remove_dir_all(cluster.dir.join("nodes")).unwrap();
-    let restored = operator.kiln("cluster restore backup").ok();
+    let restored = operator.kiln("cluster restore backup --keep-credentials").ok();
     assert_eq!([&restored["jobs"], &restored["credentials_work"]], [&json!(4), &json!(true)]);
     assert_eq!(operator.kiln("cluster users").ok(), users);
     [eve, ivy].iter().for_each(|it| _ = it.kiln("jobs").fails("revoked"));
@@ -231,7 +231,7 @@ fn a_cluster_that_replaces_another_is_started_only_by_a_restore() {
     let config = new.node("a").config;
     let _node = Running::start(&mut new.command(&["node", "--config", config.to_str().unwrap()]));
     operator.kiln("cluster bootstrap").fails("other");
-    operator.kiln("cluster restore backup").ok();
+    operator.kiln("cluster restore backup --keep-credentials").ok();
     let as_user =
         |user: &User| operator.kiln(&format!("join sum --credential {}/credential.pem", user.dir));
     assert_eq!(as_user(&ada).ok()["result"], 3);
@@ -327,7 +327,7 @@ fn a_restore_keeps_out_the_nodes_and_pools_that_were_removed_after_the_backup() 
 
     run(&["down"]);
     fs::remove_dir_all(cluster.dir.join("nodes")).unwrap();
-    run(&["restore backup"]);
+    run(&["restore backup --keep-credentials"]);
     assert_eq!(revoked(&cluster), before);
 }
 

@@ -37,9 +37,8 @@ fn a_restore_ends_every_credential_if_another_operator_may_have_revoked_one() {
 
     run(&operator, &["add-user ada -o new-ada", "restore backup"]);
     check(&operator, &["new-ada"], &users);
-    // Nobody else is an operator now, so the next restore is sure.
     empty(&cluster);
-    run(&operator, &["restore backup"]);
+    run(&operator, &["restore backup --keep-credentials"]);
     check(&operator, &["new-ada"], &users);
     run(&operator, &["revoke ada"]);
     check(&operator, &[], &["new-ada"]);
@@ -58,6 +57,81 @@ fn a_restore_from_an_old_copy_of_the_folder_ends_every_credential() {
     fs::rename(cluster.path("copy"), changes).unwrap();
     run(&operator, &["restore backup"]);
     check(&operator, &[], &["ada", "eve"]);
+}
+
+/// Copies the cluster's folder, but for its nodes, and returns the copy's name.
+fn copy_of_folder(cluster: &Cluster) -> &'static str {
+    fs::create_dir_all(cluster.path("copy/config/n0")).unwrap();
+    for name in ["cluster.json", "operator.pem", "authority.pem", "config/n0/node.toml"] {
+        fs::copy(cluster.dir.join(name), cluster.path(&format!("copy/{name}"))).unwrap();
+    }
+    "copy"
+}
+
+/// Whether a node that was added from that copy is answered by the cluster's first.
+#[tokio::main]
+async fn is_node_let_in(cluster: &Cluster, node: &str) -> bool {
+    let path = cluster.path(&format!("copy/config/{node}/credential.pem"));
+    let credential = kiln_net::Credential::load(path.as_ref()).unwrap();
+    let network = kiln_net::Tls::network(&credential, kiln_net::Runtimes::current());
+    match network.call(cluster.node("n0").address.parse().unwrap(), &kiln_protocol::Identify).await
+    {
+        Err(kiln_net::NetError::Revoked(_)) => false,
+        answer => answer.map(|_| true).unwrap(),
+    }
+}
+
+#[test]
+fn a_restore_keeps_out_the_people_and_nodes_of_whom_nothing_that_is_left_has_heard() {
+    let (cluster, [thief, later]) = (Cluster::start(), places(["d", "e"]));
+    let (operator, copy) = (User::operator(&cluster), copy_of_folder(&cluster));
+    run(&operator, &["add-user eve -o eve", "backup -o backup"]);
+    run(&operator, &[&format!("add-node {thief} --cluster {copy}")]);
+    assert!(is_node_let_in(&cluster, "d"));
+    run(
+        &operator,
+        &["revoke eve", "revoke d --node"]
+            .map(|it| format!("{it} --cluster {copy}"))
+            .each_ref()
+            .map(|it| &**it),
+    );
+    for _ in 0..2 {
+        empty(&cluster);
+        ["n0", "n1", "n2"].into_iter().for_each(|it| forget_lists(&cluster, it));
+        run(&operator, &["restore backup"]);
+        check(&operator, &[], &["eve"]);
+        assert!(!is_node_let_in(&cluster, "d"));
+    }
+    copy_of_folder(&cluster);
+    run(&operator, &[&format!("add-node {later} --cluster {copy}"), "down", "up"]);
+    assert!(is_node_let_in(&cluster, "e"));
+    operator.run("add 1 2");
+}
+
+#[test]
+fn a_forced_recovery_keeps_out_a_person_who_was_revoked_from_a_copy_of_the_folder() {
+    let cluster = Cluster::start();
+    let (operator, copy) = (User::operator(&cluster), copy_of_folder(&cluster));
+    run(&operator, &["add-user eve -o eve"]);
+    cluster.kill("n0");
+    run(&operator, &[&format!("revoke eve --cluster {copy}")]);
+    lose_all_but_n0(&cluster);
+    run(&operator, &["force-recover n0 --accept-loss n1,n2", "up"]);
+    check(&operator, &[], &["eve"]);
+}
+
+/// An open bug, which `docs/known-issues.md` describes.
+#[test]
+#[should_panic = "the node is back in"]
+fn a_forced_recovery_keeps_out_a_node_that_was_revoked_from_another_folder() {
+    let (cluster, [thief]) = (Cluster::start(), places(["d"]));
+    let (operator, copy) = (User::operator(&cluster), copy_of_folder(&cluster));
+    run(&operator, &[&format!("add-node {thief} --cluster {copy}")]);
+    cluster.kill("n0");
+    run(&operator, &[&format!("revoke d --node --cluster {copy}")]);
+    lose_all_but_n0(&cluster);
+    run(&operator, &["force-recover n0 --accept-loss n1,n2", "up"]);
+    assert!(!is_node_let_in(&cluster, "d"), "the node is back in");
 }
 
 #[test]
@@ -127,7 +201,7 @@ fn a_forced_recovery_keeps_the_revocations_that_it_loses_and_later_ones_work() {
     cluster.kill("n0");
     run(&operator, &["revoke eve", "add-user eve -o eve"]);
     lose_all_but_n0(&cluster);
-    run(&operator, &["force-recover n0 --accept-loss n1,n2", "up"]);
+    run(&operator, &["force-recover n0 --accept-loss n1,n2 --keep-credentials", "up"]);
     check(&operator, &["ada", "eve"], &["old-eve"]);
     run(&operator, &["revoke eve"]);
     check(&operator, &["ada"], &["eve"]);
