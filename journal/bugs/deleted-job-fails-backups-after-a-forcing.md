@@ -8,4 +8,5 @@
 
 **Test.** `a_backup_after_a_forced_recovery_lets_go_of_a_job_that_was_deleted`.
 
-**Still open.** A shard does not record whether a forcing could have lost anything, nor remember an `unpin`. So an `unpin` between a backup and the first one after a harmless forcing still makes that one refuse. A new folder gets past it.
+**An `unpin` did the same,** since no shard remembers one. A flag for a forcing that "lost nothing" would rest on the operator's word that no disk was old, and a list of unpins would need a bound. So the manifest now has each shard's latest commit, and a forcing counts only if the log that it kept ends before that.
+Test: `a_backup_lets_go_of_what_was_unpinned_before_a_forcing_that_kept_all_that_the_last_one_saw`.

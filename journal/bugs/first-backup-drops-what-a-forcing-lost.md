@@ -6,4 +6,4 @@
 
 **Fix.** A missing count is zero, so any forcing may have come after the backup. A farm that was forced long ago, and has unpinned something since its last backup of format 13, needs a new folder once.
 
-**Test.** `a_manifest_without_counts_of_forcings_takes_each_for_a_later_one`.
+**Test.** `a_shard_is_cut_back_by_a_later_forcing_that_may_not_have_kept_what_the_backup_saw`.

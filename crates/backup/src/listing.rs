@@ -25,11 +25,25 @@ pub(crate) async fn identify(client: &Client) -> Result<(u64, u64)> {
     }
 }
 
-/// How many times each shard's recovery has been forced. It fails unless every shard answers.
-pub(crate) async fn forcings(client: &Client) -> Result<Vec<u64>> {
+/// Where a shard's log stands, as a [`RosterView`](kiln_protocol::RosterView) says.
+pub(crate) struct ShardHistory {
+    pub forcings: Vec<(u64, u64)>,
+    pub last_commit: (u64, u64),
+}
+
+/// Each shard's history. It fails unless every shard answers.
+pub(crate) async fn histories(client: &Client) -> Result<Vec<ShardHistory>> {
     let leaders = client.leaders();
-    let ask = async |shard| Ok(leaders.call(&GetRoster { shard }).await?.generation);
+    let ask = async |shard| {
+        let view = leaders.call(&GetRoster { shard }).await?;
+        Ok(ShardHistory { forcings: view.forcings, last_commit: view.last_commit })
+    };
     try_join_all(ShardId::all(leaders.shard_count()).map(ask)).await
+}
+
+/// How many times each shard's recovery has been forced.
+pub(crate) fn forcing_counts(histories: &[ShardHistory]) -> Vec<u64> {
+    histories.iter().map(|it| it.forcings.len() as u64).collect()
 }
 
 /// Every pin in the cluster, and the objects that they keep.
@@ -98,7 +112,7 @@ pub(crate) async fn job(
             }
             Ok(Err(_)) => return Ok(Export::Unreadable),
             // If the shards answer all else, the trouble is this job's, and must stop no other.
-            Err(_) => return forcings(client).await.map(|_| Export::Unreadable),
+            Err(_) => return histories(client).await.map(|_| Export::Unreadable),
         };
         next = page.next;
         take(page)?;

@@ -16,7 +16,7 @@ use kiln_types::{FIRST_OPERATOR, Handle, JobId, ShardId};
 use kiln_upgrade::FORMAT_VERSION;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Missing, MissingKind, Result, Summary, folder::Folder};
+use crate::{Error, Missing, MissingKind, Result, Summary, folder::Folder, listing::ShardHistory};
 
 const MAGIC: &str = "kiln-backup";
 /// How far two readings of one pin's end may differ, since they come from different clocks.
@@ -32,6 +32,9 @@ pub(crate) struct Manifest {
     /// How many times each shard's recovery had been forced. Format 13 did not say.
     #[serde(default)]
     pub forcings: Vec<u64>,
+    /// The term and index of each shard's latest commit, once all else had been read.
+    #[serde(default)]
+    pub last_commits: Vec<(u64, u64)>,
     pub names: Vec<SavedName>,
     pub quotas: BTreeMap<String, u64>,
     pub shares: BTreeMap<String, SavedShare>,
@@ -141,12 +144,17 @@ impl Manifest {
         folder.write(&folder.manifest(), text.as_bytes())
     }
 
-    /// The shards that have been forced since it was taken, given how often each now has been. If it does
-    /// not say how often they had been then, any forcing may have come later.
-    pub fn forced_since(&self, forcings: &[u64]) -> BTreeSet<ShardId> {
-        let earlier = self.forcings.iter().chain(std::iter::repeat(&0));
-        let shards = ShardId::all(forcings.len() as u16).zip(earlier.zip(forcings));
-        shards.filter(|(_, (then, now))| then != now).map(|it| it.0).collect()
+    /// The shards that a forced recovery has left without a commit that it may have seen. If it does not say
+    /// how they stood then, any forcing may have done that.
+    pub fn cut_back_since(&self, histories: &[ShardHistory]) -> BTreeSet<ShardId> {
+        let is_cut_back = |shard: &ShardId| {
+            let at = usize::from(shard.0);
+            let (count, seen) =
+                (self.forcings.get(at).map_or(0, |&it| it as usize), self.last_commits.get(at));
+            let since = histories[at].forcings.get(count..);
+            since.is_none_or(|all| all.iter().any(|kept| seen.is_none_or(|seen| kept < seen)))
+        };
+        ShardId::all(histories.len() as u16).filter(is_cut_back).collect()
     }
 
     /// Counts all that it lists, but for what is `missing`.
@@ -250,11 +258,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_manifest_without_counts_of_forcings_takes_each_for_a_later_one() {
-        let shards = Vec::from_iter(ShardId::all(3));
-        assert_eq!(Manifest::default().forced_since(&[0, 1, 2]), [shards[1], shards[2]].into());
-        let counted = Manifest { forcings: vec![0, 1, 1], ..Manifest::default() };
-        assert_eq!(counted.forced_since(&[0, 1, 2]), [shards[2]].into());
+    fn a_shard_is_cut_back_by_a_later_forcing_that_may_not_have_kept_what_the_backup_saw() {
+        let forcings = [vec![], vec![(1, 5)], vec![(1, 5), (3, 9)], vec![(1, 5), (2, 20)]];
+        let now = forcings.map(|forcings| ShardHistory { forcings, last_commit: (9, 99) });
+        assert_eq!(Manifest::default().cut_back_since(&now), [1, 2, 3].map(ShardId).into());
+        let counted = Manifest { forcings: vec![0, 1, 1, 1], ..Manifest::default() };
+        assert_eq!(counted.cut_back_since(&now), [2, 3].map(ShardId).into());
+        let marked = Manifest { last_commits: vec![(3, 9); 4], ..counted };
+        assert_eq!(marked.cut_back_since(&now), [ShardId(3)].into());
     }
 
     #[test]

@@ -24,7 +24,7 @@ use crate::{
     Error, Result, Summary,
     fetch::fetch,
     folder::Folder,
-    listing::{self, Export, identify},
+    listing::{self, Export, ShardHistory, forcing_counts, identify},
     manifest::{Manifest, PageHash, SavedJob, SavedRecord, SavedShare, ends_sooner, whole_ms},
     record::{Page, Record},
     records::Records,
@@ -79,8 +79,8 @@ async fn update(
 ) -> Result<Summary> {
     let (path, taken_unix_ms) =
         (&folder.path, UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
-    let ((authority, origin), forcings) =
-        (identify(client).await?, listing::forcings(client).await?);
+    let ((authority, origin), histories) =
+        (identify(client).await?, listing::histories(client).await?);
     let mut manifest = match Manifest::read_if_any(folder)? {
         // Otherwise the nightly backup of a cluster that has lost its disks would empty the folder.
         Some(it) if (it.authority, it.origin) != (authority, origin) => {
@@ -88,7 +88,7 @@ async fn update(
         }
         earlier => earlier.unwrap_or_default(),
     };
-    match forgotten_count(client, &manifest, &forcings, taken_unix_ms).await? {
+    match forgotten_count(client, &manifest, &histories, taken_unix_ms).await? {
         0 => {}
         count => return Err(Error::Ahead(path.into(), count)),
     }
@@ -122,12 +122,12 @@ async fn update(
     manifest.files = files.iter().cloned().collect();
     // This comes last, so that the revocations are as late as they can be.
     save_settings(client, &mut manifest).await?;
-    if identify(client).await? != (authority, origin)
-        || listing::forcings(client).await? != forcings
-    {
+    let now = listing::histories(client).await?;
+    manifest.forcings = forcing_counts(&histories);
+    if identify(client).await? != (authority, origin) || forcing_counts(&now) != manifest.forcings {
         return Err(Error::OtherCluster(path.into()));
     }
-    manifest.forcings = forcings;
+    manifest.last_commits = now.iter().map(|it| it.last_commit).collect();
     manifest.write(folder)?;
     let damaged_files = records.damaged_files();
     Records::delete(folder, &(&Records::list(folder)? - &files))?;
@@ -141,15 +141,15 @@ async fn update(
     })
 }
 
-/// How many of the manifest's pins and jobs have gone early, or now will, from a shard whose recovery has
-/// been forced since. The shard may have lost them, and then the backup has their only copy.
+/// How many of the manifest's pins and jobs have gone early, or now will, from a shard that a forced
+/// recovery has cut back since. The shard may have lost them, and then the backup has their only copy.
 async fn forgotten_count(
     client: &Client,
     manifest: &Manifest,
-    forcings: &[u64],
+    histories: &[ShardHistory],
     now_unix_ms: u64,
 ) -> Result<usize> {
-    let forced = manifest.forced_since(forcings);
+    let forced = manifest.cut_back_since(histories);
     if forced.is_empty() || (manifest.pins.is_empty() && manifest.jobs.is_empty()) {
         return Ok(0);
     }
@@ -157,7 +157,7 @@ async fn forgotten_count(
     let pins = BTreeMap::from_iter(pins.iter().map(|it| ((it.handle, &it.user), it.left_ms)));
     let jobs = BTreeMap::from_iter(jobs.iter().map(|it| (it.job, it.left.map(whole_ms))));
     let (count, age_ms) =
-        (forcings.len() as u16, now_unix_ms.saturating_sub(manifest.taken_unix_ms));
+        (histories.len() as u16, now_unix_ms.saturating_sub(manifest.taken_unix_ms));
     let is_early = |shard, saved_ms: Option<u64>, present: Option<&Option<u64>>| {
         let due_ms = saved_ms.map(|it| it.saturating_sub(age_ms));
         forced.contains(&shard)

@@ -54,6 +54,9 @@ pub struct NodeStatus {
     /// The shards that have given it up, or have never heard from it.
     #[serde(skip)]
     pub lost_to: Vec<ShardId>,
+    /// Whether it is down, and a forced recovery of shard 0 has done without it.
+    #[serde(skip)]
+    pub is_given_up: bool,
     /// Whether an operator is draining it.
     pub draining: bool,
     /// Whether it is quarantined, and gets no work until it recovers. Its `problems` say why.
@@ -162,6 +165,9 @@ impl ClusterStatus {
             }
         }
         for (&shard, view) in views {
+            for seen in view.nodes.iter().filter(|it| it.given_up && shard == ShardId(0)) {
+                nodes.entry(seen.info.node.id).and_modify(|it| it.0.is_given_up = true);
+            }
             let present = view.nodes.iter().filter(|it| it.connected || it.is_up());
             let present = BTreeSet::from_iter(present.map(|it| it.info.node.id));
             let absent = nodes.iter_mut().filter(|(id, _)| !present.contains(id));
@@ -229,6 +235,7 @@ impl NodeStatus {
             up: false,
             ready: false,
             lost_to: Vec::new(),
+            is_given_up: false,
             draining: false,
             quarantined: false,
             leader: false,
@@ -286,7 +293,8 @@ fn a_node_that_only_one_shard_has_given_up_is_known_to_be_lost_to_it() {
             waiting_by_labels,
             counters,
             pools,
-            generation: 0,
+            forcings: Vec::new(),
+            last_commit: (0, 0),
             relays: Vec::new(),
         }
     };

@@ -29,8 +29,10 @@ pub struct RosterView {
     pub counters: ShardCounters,
     /// The pools that operators have declared.
     pub pools: Vec<crate::pools::PoolView>,
-    /// How many times the shard's recovery has been forced.
-    pub generation: u64,
+    /// The term and index of the last entry that each forced recovery of the shard kept, oldest first.
+    pub forcings: Vec<(u64, u64)>,
+    /// The term and index of its latest commit.
+    pub last_commit: (u64, u64),
     /// Where the cluster's relays listen. Only shard 0 says.
     pub relays: Vec<std::net::SocketAddr>,
 }

@@ -99,7 +99,7 @@ pub(super) async fn restore(
         let outcome = sender.commit(batch, &present).await;
         if outcome.is_err() {
             // A cluster that cannot be reached is no item's fault.
-            listing::forcings(client).await?;
+            listing::histories(client).await?;
         }
         sender.end_batch(outcome.as_ref().is_ok_and(|it| it.iter().all(Option::is_none))).await?;
         match (outcome, batch) {

@@ -18,7 +18,7 @@ pub(super) async fn restore_settings(
     let (authority, origin) = listing::identify(client).await?;
     // The backup's own cluster has had all of these, and unless it has lost commits, has nothing older.
     let was_forced =
-        listing::forcings(client).await?.first() > manifest.forcings.first().or(Some(&0));
+        manifest.cut_back_since(&listing::histories(client).await?).contains(&ShardId(0));
     if (authority, origin) == (manifest.authority, manifest.origin) && !was_forced {
         return Ok(Vec::new());
     }

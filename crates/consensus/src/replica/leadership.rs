@@ -28,6 +28,10 @@ const MAX_BACKLOG_BYTES: usize = 512 << 20;
 /// A forced recovery may shorten the log, so a leadership's number has its generation above its index.
 const INDEX_BITS: u32 = 48;
 
+fn position(entry: Option<crate::raft::LogId>) -> (u64, u64) {
+    entry.map_or((0, 0), |it| (it.leader_id.term, it.index))
+}
+
 /// The leadership is over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this replica no longer leads its shard")]
@@ -59,6 +63,17 @@ impl<C> Leadership<C> {
     /// How many times the shard's recovery has been forced.
     pub fn generation(&self) -> u64 {
         self.leader.running.lineage.generation() as u64
+    }
+
+    /// The term and index of the last entry that each of those kept, oldest first. It kept every commit
+    /// of the generation before that is no greater.
+    pub fn kept_by_forcings(&self) -> Vec<(u64, u64)> {
+        self.leader.running.lineage.forcings.iter().map(|it| position(it.kept)).collect()
+    }
+
+    /// The term and index of the latest commit.
+    pub fn last_commit(&self) -> (u64, u64) {
+        position(self.leader.running.log.committed())
     }
 
     /// The node that leads. A dead one may have had the same address.

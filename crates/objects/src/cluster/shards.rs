@@ -65,7 +65,8 @@ impl Shards for Leaders {
     }
 
     async fn generation(&self, shard: ShardId) -> Result<u64> {
-        Ok(self.call(&GetRoster { shard }).await.map_err(|it| explain(self, it))?.generation)
+        Ok(self.call(&GetRoster { shard }).await.map_err(|it| explain(self, it))?.forcings.len()
+            as u64)
     }
 
     fn is_crowded_out(&self) -> bool {

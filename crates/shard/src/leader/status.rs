@@ -99,7 +99,8 @@ impl Leader {
             waiting_by_labels: self.most_awaited_labels(),
             counters: self.counters,
             pools: self.pool_views(state),
-            generation: self.io.leadership.generation(),
+            forcings: self.io.leadership.kept_by_forcings(),
+            last_commit: self.io.leadership.last_commit(),
         }
     }
 

@@ -155,7 +155,7 @@ fn a_restore_puts_back_no_quota_that_has_been_lifted() {
     ]);
     assert!(is_default());
     empty(&cluster);
-    run(&["cluster restore backup"]);
+    run(&["cluster restore backup --keep-credentials"]);
     assert!(!is_default());
     run(&["quota ada default", "cluster restore backup"]);
     assert!(is_default());
@@ -227,6 +227,24 @@ fn a_backup_after_a_forced_recovery_lets_go_of_a_job_that_was_deleted() {
     operator.kiln("cluster force-recover n0 --accept-loss n1,n2").ok();
     cluster.up();
     assert_eq!(operator.kiln("cluster backup -o backup").ok()["jobs"], 0);
+}
+
+#[test]
+fn a_backup_lets_go_of_what_was_unpinned_before_a_forcing_that_kept_all_that_the_last_one_saw() {
+    let cluster = Cluster::start();
+    let operator = User::operator(&cluster);
+    let handle = cluster.put(&cluster.write("file", noise(100_000)));
+    operator.kiln(&format!("pin {handle}")).ok();
+    assert_eq!(operator.kiln("cluster backup -o backup").ok()["pins"], 1);
+    operator.kiln(&format!("unpin {handle}")).ok();
+    operator.kiln("cluster down").ok();
+    // The cluster is also moved, as to a new disk. It must still force the recovery by itself.
+    let record = cluster.dir.join("name-changes.jsonl");
+    fs::write(cluster.path("copy"), fs::read(&record).unwrap_or_default()).unwrap();
+    fs::rename(cluster.path("copy"), record).unwrap();
+    fs::remove_dir_all(cluster.dir.join("nodes/n2")).unwrap();
+    cluster.up();
+    assert_eq!(operator.kiln("cluster backup -o backup").ok()["pins"], 0);
 }
 
 /// `n1` and `n2` lose all that they have, and `n0`, which was down, runs until the cluster is next stopped.
@@ -326,7 +344,8 @@ fn all_that_a_restore_counts_is_whole_through_seeded_faults() {
     }
 
     lose_stores(&cluster);
-    let (succeeded, report) = model.run_through_a_fault("cluster restore backup");
+    let (succeeded, report) =
+        model.run_through_a_fault("cluster restore backup --keep-credentials");
     assert!(succeeded, "{report}");
     await_epochs(&cluster, 2);
     model.compare(&report, None);
@@ -337,7 +356,7 @@ fn all_that_a_restore_counts_is_whole_through_seeded_faults() {
     damage(&cluster, bytes);
     empty(&cluster);
     // Only a restore can make the shards, so the first is left alone until it has.
-    let mut first = User::operator(&cluster).kiln("cluster restore backup");
+    let mut first = User::operator(&cluster).kiln("cluster restore backup --keep-credentials");
     wait_until("the shards exist", || {
         cluster.kiln(&["cluster", "users", "--timeout", "1s"]).finish().0
     });
@@ -345,10 +364,12 @@ fn all_that_a_restore_counts_is_whole_through_seeded_faults() {
         first.signal(Signal::KILL);
     }
     first.finish();
-    User::operator(&cluster).kiln("cluster restore backup").fails("backup_incomplete");
+    User::operator(&cluster)
+        .kiln("cluster restore backup --keep-credentials")
+        .fails("backup_incomplete");
     // The restore that was killed had started the nodes, and had yet to note their process ids.
     cluster.up();
-    let (_, report) = model.run_through_a_fault("cluster restore backup");
+    let (_, report) = model.run_through_a_fault("cluster restore backup --keep-credentials");
     await_epochs(&cluster, 2);
     model.compare(&report, Some(&damaged));
     let checked = User::operator(&cluster).kiln("cluster restore backup --check");
