@@ -55,8 +55,7 @@ A healthy farm sends the same packs to the same nodes, and repair no longer surv
 - **What was confirmed before a second rack existed** is in one rack until voters and packs have moved. `status` now counts such packs, where it used to count only those that had lost a copy.
 - **A dead voter and then the whole other rack** are two faults. With voters a1, a2, b1 and b2, a commit may be on all but a2. Nothing that is left has it, so `force-recover` must ask for `--accept-loss`.
   To avoid that, every commit would need all four voters, and any restart would stop the shard. The guarantees now say so.
-
-One gap is left. If `node.toml` is edited so that a machine's nodes name different racks, the voters are safe and `status` reports it, but writers believe each node's own word for its rack.
+- **A machine whose nodes name two racks** keeps its voters for the moment that it takes to move them, and for good if the other machines are all in one rack. It counts as a rack of its own meanwhile, which is safe in the second case unless several machines are in doubt. To hold commits would also hold the join that corrects the rack. [Copies are safe](bugs/one-machine-passes-for-two-racks.md) in any farm.
 
 ## Checks that changed
 

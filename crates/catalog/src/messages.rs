@@ -535,6 +535,7 @@ pub struct LiveNodes {
     /// Each node's current incarnation, and numbers for its rack and its machine.
     nodes: BTreeMap<NodeId, (Incarnation, (u32, u32))>,
     spread: Spread,
+    split: kiln_types::SplitMachines<u32>,
 }
 
 impl LiveNodes {
@@ -545,22 +546,30 @@ impl LiveNodes {
 
     /// All of them, since one that no longer keeps copies still serves those that it has.
     pub fn readable<'a>(up: impl IntoIterator<Item = &'a NodeInfo>) -> Self {
+        Self::new(up.into_iter().collect(), &Default::default())
+    }
+
+    fn new<'a>(up: Vec<&'a NodeInfo>, split: &'a kiln_types::SplitMachines) -> Self {
         let mut numbers = BTreeMap::new();
         let mut number = |name| {
             let next = numbers.len() as u32;
             *numbers.entry(name).or_insert(next)
         };
-        let up = Vec::from_iter(up);
         let nodes = BTreeMap::from_iter(up.iter().map(|info| {
             let site = (number(info.site().rack), number(&info.machine));
             (info.node.id, (info.node.incarnation, site))
         }));
-        Self { spread: Spread::possible_on(up.iter().copied()), nodes }
+        Self { spread: Spread::possible_on(up), nodes, split: split.numbered(number) }
     }
 
-    /// The same, but copies must meet `rule` even while that takes a node that is down.
-    pub fn under(self, rule: kiln_types::Durability) -> Self {
-        Self { spread: self.spread.at_least(rule.copies()), ..self }
+    /// The keepers among `up`, whose copies must meet `rule` even while that takes a node that is down.
+    pub fn under<'a>(
+        rule: &'a kiln_types::Durability,
+        up: impl IntoIterator<Item = &'a NodeInfo>,
+    ) -> Self {
+        let keepers = up.into_iter().filter(|it| it.keeps_copies());
+        let this = Self::new(keepers.collect(), rule.split_machines());
+        Self { spread: this.spread.at_least(rule.copies()), ..this }
     }
 
     /// Whether a copy counts toward durability: it is sound, and the incarnation that reported it
@@ -585,7 +594,10 @@ impl LiveNodes {
         let sites = Vec::from_iter(holders.iter().filter_map(|it| self.site_of(it)));
         let copies = usize::from(copies);
         sites.len() >= copies.min(self.nodes.len().max(1))
-            && Spread::of_keys(sites).covers(self.spread.needed_for(copies))
+            && self
+                .split
+                .spread(sites.iter().map(|it| (&it.0, &it.1)))
+                .covers(self.spread.needed_for(copies))
     }
 
     /// Those of `holders` that have no copy that counts: they are down, draining or damaged, or have

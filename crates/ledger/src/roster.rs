@@ -140,8 +140,8 @@ impl Roster {
     }
 
     /// What the farm requires of all that it confirms.
-    fn durability(&self) -> Durability {
-        *self.durability.get_or_init(|| self.durability_without(|it| it.given_up))
+    fn durability(&self) -> &Durability {
+        self.durability.get_or_init(|| self.durability_without(|it| it.given_up))
     }
 
     /// What writers aim for. It is stricter only just after a forced recovery.

@@ -255,8 +255,8 @@ impl StoreNode {
     }
 
     pub(super) fn is_durable(&self, copies: &ReportedCopies) -> bool {
-        let (least, rule) = (usize::from(self.copies), self.partners.borrow().durability);
-        copies.sound.len() >= least && copies.spread().covers(rule.copies().needed_for(least))
+        let (least, rule) = (usize::from(self.copies), self.partners.borrow().durability.clone());
+        copies.sound.len() >= least && copies.spread(&rule).covers(rule.copies().needed_for(least))
     }
 
     async fn copy_now(

@@ -7,11 +7,9 @@
 //! The rule goes by the nodes that *count*: the steady ones, whether they are up, down or full. Only an
 //! operator takes one out, by draining it, removing it, or forcing a recovery without it.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
-use crate::{DomainKind, NodeInfo, Site, Spread};
+use crate::{DomainKind, NodeInfo, Site, SplitMachines, Spread};
 
 /// What the rule knows of a node that counts.
 #[derive(Clone, Copy, Debug)]
@@ -40,16 +38,18 @@ impl<'a> From<&'a NodeInfo> for FarmNode<'a> {
 }
 
 /// What a farm requires of all that it confirms.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Durability {
     copies: Spread,
     domain: Option<DomainKind>,
+    split: SplitMachines,
 }
 
 /// What must be assumed of a farm whose nodes are not known yet.
 impl Default for Durability {
     fn default() -> Self {
-        Self { copies: Spread::two_if(true, true), domain: Some(DomainKind::Rack) }
+        let split = SplitMachines::default();
+        Self { copies: Spread::two_if(true, true), domain: Some(DomainKind::Rack), split }
     }
 }
 
@@ -60,28 +60,43 @@ impl Durability {
         let domain = DomainKind::ALL.into_iter().find(|kind| kind.divides(sites.clone()));
         let keepers = nodes.clone().filter(|it| it.keeps_copies).map(FarmNode::site);
         // Without named racks, a machine with no disks only lends its processors to those that have some.
-        let needs_two_racks = match nodes.into_iter().any(|it| it.rack.is_some()) {
+        let needs_two_racks = match nodes.clone().any(|it| it.rack.is_some()) {
             true => domain == Some(DomainKind::Rack),
             false => DomainKind::Rack.divides(keepers.clone()),
         };
         Self {
             copies: Spread::two_if(needs_two_racks, DomainKind::Machine.divides(keepers)),
             domain,
+            split: SplitMachines::of(nodes),
         }
     }
 
     /// The kind of domain of which none may have most of a shard's voters, if the farm has several.
-    pub fn domain(self) -> Option<DomainKind> {
+    pub fn domain(&self) -> Option<DomainKind> {
         self.domain
     }
 
     /// How far apart the copies of an object must be.
-    pub fn copies(self) -> Spread {
+    pub fn copies(&self) -> Spread {
         self.copies
     }
 
+    /// The machines whose nodes disagree about their racks.
+    pub fn split_machines(&self) -> &SplitMachines {
+        &self.split
+    }
+
+    /// How far apart copies at `sites` surely are.
+    pub fn spread<'a>(&'a self, sites: impl Iterator<Item = Site<'a>> + Clone) -> Spread {
+        self.split.spread(sites.map(|it| (it.rack, it.machine)))
+    }
+
     /// Whether copies at `sites` are far enough apart.
-    pub fn accepts<'a>(self, sites: impl Iterator<Item = Site<'a>> + Clone) -> bool {
+    pub fn accepts<'a>(&'a self, sites: impl Iterator<Item = Site<'a>> + Clone) -> bool {
+        if self.split.first().is_some() {
+            return self.spread(sites).covers(self.copies);
+        }
+        // The ledger asks this of every receipt, so the usual case allocates nothing.
         let [racks, machines] = DomainKind::ALL.map(|kind| kind.divides(sites.clone()));
         Spread::two_if(racks, machines).covers(self.copies)
     }
@@ -102,8 +117,7 @@ pub enum LayoutFlaw {
          some, or make the nodes outside it `transient`"
     )]
     Disks(String),
-    /// This machine's nodes disagree about its rack, so they would pass for two racks. A farm on one
-    /// machine may pretend to have several.
+    /// This machine's nodes disagree about its rack, so it may be in any that they name.
     #[error("the nodes on machine {0} are not all in one rack; give them the same `rack`")]
     Machine(String),
 }
@@ -119,9 +133,7 @@ impl LayoutFlaw {
         let replicas = rule.domain.and_then(|kind| only(kind, |it| it.may_have_replica));
         let disks =
             only(DomainKind::Rack, |it| it.keeps_copies).filter(|_| rule.copies.spans_racks());
-        let racks = BTreeMap::from_iter(nodes.iter().map(|it| (it.machine, it.rack)));
-        let split = nodes.iter().find(|it| racks.len() > 1 && racks[it.machine] != it.rack);
-        let machine = split.map(|it| Self::Machine(it.machine.to_owned()));
+        let machine = rule.split.first().map(|it| Self::Machine(it.to_owned()));
         // The worst is last.
         [machine, replicas.map(Self::Replicas), disks.map(Self::Disks)]
             .into_iter()

@@ -20,6 +20,7 @@ mod rules;
 mod seats;
 mod site;
 mod spec;
+mod split_machines;
 mod text;
 mod timing;
 mod tree;
@@ -53,6 +54,7 @@ pub use spec::{
     Equivalent, HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, NAMED_OBJECTS,
     Options, Payload, Read, ResultDigest, Spec,
 };
+pub use split_machines::SplitMachines;
 pub use text::{BYTE_ORDER_MARK, saved_text};
 pub use timing::{ClockKind, Phase, Phases, Span};
 pub use tree::{Ancestors, Item, TreeEntry};

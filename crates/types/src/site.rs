@@ -72,6 +72,11 @@ impl Spread {
         Self { racks: 1 + usize::from(racks), machines: 1 + usize::from(machines) }
     }
 
+    /// The same machines, in one rack.
+    pub(crate) fn in_one_rack(self) -> Self {
+        Self { racks: 1, ..self }
+    }
+
     /// Counts the distinct racks and machines among `sites`.
     pub fn of<'a>(sites: impl IntoIterator<Item = Site<'a>>) -> Self {
         Self::of_keys(sites.into_iter().map(|it| (it.rack, it.machine)))

@@ -252,7 +252,7 @@ impl Farm {
                 false => ring.filter(|it| it.is_up()).take(2).map(|it| &it.info).collect(),
             };
             let nodes = partners.into_iter().cloned().collect();
-            tell(&node.partners, Partners { nodes, durability });
+            tell(&node.partners, Partners { nodes, durability: durability.clone() });
             tell(&node.down, Arc::new(down.collect()));
             tell(&node.leading, led.collect());
         }

@@ -18,11 +18,12 @@ use kiln_net::Principal;
 use kiln_store::Shards;
 use kiln_types::{Durability, FarmNode, LayoutFlaw, NodeId, ShardId};
 use serde_json::json;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{
     find,
     health::HealthReport,
+    replicas::ReplicaSurvey,
     room::{ensure_data_fits, lack_of_room},
     safety::{Departure, counted},
 };
@@ -38,6 +39,8 @@ use crate::{
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 /// The stores are asked about their room each time that a drain has stood still for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(20);
+/// A shard that can move its voters out of one rack has usually done so by then.
+const STOPPED_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct NodeNames {
@@ -166,10 +169,29 @@ pub async fn remove(
     }
 }
 
+/// A step that was sent to a shard which the rule about racks has stopped would wait there, and take
+/// effect whenever that shard went on.
+async fn ensure_shards_commit(client: &Client) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        let survey = ReplicaSurvey::take(client).await;
+        if survey.held_shards().is_empty() {
+            return Ok(());
+        }
+        if began.elapsed() >= STOPPED_AFTER {
+            let nodes = client.status().await?.nodes;
+            let held = survey.with_names(nodes.iter().map(|it| &it.name)).held_shards();
+            bail!("nothing was changed, since {}", held[0]);
+        }
+        sleep(STOPPED_AFTER / 10).await;
+    }
+}
+
 impl<'a> DrainOperation<'a> {
     async fn new(context: &Context, NodeNames { names }: &'a NodeNames) -> Result<Self> {
         names.iter().try_for_each(|name| ensure_node_name(name))?;
         let client = context.connect().await?;
+        ensure_shards_commit(&client).await?;
         let ((forgotten, transient), max_wait) = (Default::default(), context.timeout);
         Ok(Self { client, names, forgotten, transient, max_wait, abandon_data: false })
     }

@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use kiln_client::{Client, ClusterStatus, Demand, NodeStatus, ShardStatus};
 use kiln_store::{ShortCounts, Stats};
-use kiln_types::{LayoutFlaw, NodeId};
+use kiln_types::{Durability, LayoutFlaw, NodeId};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -106,6 +106,7 @@ impl HealthReport {
     pub fn health(&self) -> ClusterHealth {
         if !self.leaderless().is_empty()
             || matches!(self.layout_flaw(), Some(LayoutFlaw::Disks(_)))
+            || self.stopped_writes().is_some()
             || self.has_unreadable_packs()
         {
             return ClusterHealth::Unavailable;
@@ -149,6 +150,7 @@ impl HealthReport {
         });
         self.shard_problems()
             .into_iter()
+            .chain(self.stopped_writes())
             .chain(self.layout_problem())
             .chain(self.machine_problems())
             .chain(self.rack_problems())
@@ -227,6 +229,26 @@ impl HealthReport {
         Some(format!("{harm}{}", printable(&flaw.to_string())))
     }
 
+    /// Says so if the nodes in service cannot keep copies as far apart as the farm's rule requires.
+    fn stopped_writes(&self) -> Option<String> {
+        let counted = self.status.farm(&BTreeSet::new(), |it| !it.draining && !it.is_given_up);
+        let rule = Durability::of(counted.into_iter());
+        let serving = self.keepers().filter(|it| it.is_in_service()).map(NodeStatus::site);
+        if rule.accepts(serving) || matches!(self.layout_flaw(), Some(LayoutFlaw::Disks(_))) {
+            return None;
+        }
+        let down = self.keepers().filter(|it| !it.up && !it.draining && !it.is_given_up);
+        let remedy = match &Vec::from_iter(down.map(|it| &*it.name))[..] {
+            [] => "correct the nodes' `rack`".into(),
+            names => format!("start {}", name_list(names)),
+        };
+        let apart = if rule.copies().spans_racks() { "in two racks" } else { "on two machines" };
+        Some(format!(
+            "writes have STOPPED, since the nodes in service that have disk_bytes are not {apart}; \
+             {remedy}, or give disk_bytes to a node elsewhere"
+        ))
+    }
+
     /// A cluster on one machine never claimed to outlive it, so that is no problem.
     fn machine_problems(&self) -> Vec<String> {
         let can_store = self.keepers().filter(|it| it.is_in_service()).count() > 1;
@@ -244,6 +266,16 @@ impl HealthReport {
         let nodes = self.steady_nodes().filter(|it| holders.contains(&NodeId::from_name(&it.name)));
         two_domains(&Vec::from_iter(nodes.map(NodeStatus::site)))
             .map(|it| printable(&cost_of_two(it, is_healthy)).to_string())
+            .or_else(|| self.cost_of_two_stores())
+    }
+
+    /// Likewise for the disks, although the shards would outlive either.
+    fn cost_of_two_stores(&self) -> Option<String> {
+        let keepers = self.keepers().filter(|it| !it.draining).map(|it| it.site().rack);
+        let [one, other] = Vec::from_iter(BTreeSet::from_iter(keepers))[..] else { return None };
+        let cost =
+            format!("only {one} and {other} have disk_bytes, so writes stop while either is down");
+        Some(printable(&cost).to_string())
     }
 
     /// No shard can outlive each of fewer than three racks.
@@ -283,11 +315,8 @@ impl HealthReport {
             return Some(problem.into());
         }
         let only = machines.first().filter(|_| machines.len() == 1 && !self.has_one_machine())?;
-        let is_awaited = self.keepers().any(|it| !it.draining && it.machine != **only);
-        let wait =
-            if is_awaited { "; writes wait until the others are back or removed" } else { "" };
         Some(format!(
-            "every node in service that has disk_bytes is on {only}, so all data would be lost with it{wait}"
+            "every node in service that has disk_bytes is on {only}, so all data would be lost with it"
         ))
     }
 

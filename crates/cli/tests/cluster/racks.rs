@@ -126,6 +126,10 @@ fn a_farm_that_a_workers_rack_has_stopped_goes_on_once_that_is_put_right() {
     });
     worker.signal(Signal::KILL);
     worker.finish();
+    for command in ["cluster drain n3", "cluster remove n3"] {
+        let refusal = cluster.kiln(&words(command)).fails("other").to_string();
+        assert!(refusal.contains("`kiln cluster force-recover n0 n1 n2`"), "{refusal}");
+    }
 
     std::fs::write(&config, right).unwrap();
     let _worker = start_worker();
@@ -194,4 +198,41 @@ fn a_drain_is_refused_if_too_few_stores_or_too_little_room_would_be_left() {
     }
     assert!(refusal("cluster drain n0").contains("must move"));
     assert!(cluster.status().nodes.iter().all(|it| !it.draining));
+}
+
+#[test]
+fn the_status_says_that_writes_have_stopped_without_one_of_the_two_racks_that_have_disks() {
+    let cluster = Cluster::start_with(concat!(
+        "--nodes 4 --slots 1 --replicas-on n0,n2,n3 --set rack=r1 ",
+        "--set n2:rack=r2 --set n3:rack=r3 --set n3:disk_bytes=0"
+    ));
+    let notes = cluster.kiln(&["status"]).ok()["notes"].to_string();
+    assert!(notes.contains("only r1 and r2 have disk_bytes"), "{notes}");
+    cluster.kill("n2");
+    wait_until("the status says so", || {
+        let mut status = cluster.kiln(&words("status --timeout 2s"));
+        status.finish();
+        let said = status.stdout();
+        said.contains("are not in two racks; start n2") && said.contains("unavailable")
+    });
+}
+
+#[test]
+fn what_is_written_outlives_a_rack_though_one_of_its_nodes_names_the_other() {
+    let cluster = Cluster::start_with(concat!(
+        "--nodes 5 --slots 1 --set rack=r1 --set machine=x --set n1:machine=m --set n3:machine=m ",
+        "--set n2:machine=y --set n2:rack=r2 --set n4:machine=z --set n4:rack=r2"
+    ));
+    name_second_rack(&cluster);
+    cluster.kiln(&words("cluster up")).ok();
+    let is_off_it = |it: &BTreeSet<String>| !it.contains("n1") && !it.contains("n3");
+    wait_until("the voters have left that machine", || replicas(&cluster).iter().all(is_off_it));
+    let mut stored = Vec::from_iter((0..12).map(|it| {
+        let file = cluster.write("file", noise(100_000 + it));
+        cluster.kiln(&["put", &file]).ok()["handle"].take()
+    }));
+    stored.extend((0..8).map(|it| cluster.result(&format!("write_pattern {}", 100_000 + it))));
+    ["n0", "n1", "n3"].iter().for_each(|name| cluster.kill(name));
+    cluster.kiln(&words("cluster force-recover n2 n4")).ok();
+    stored.iter().for_each(|it| assert!(cluster.get(it).len() >= 100_000));
 }

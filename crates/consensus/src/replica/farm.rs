@@ -10,7 +10,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiln_types::{DomainKind, Durability, FarmNode, LayoutFlaw, NodeId, NodeInfo, Site};
+use kiln_types::{
+    DomainKind, Durability, FarmNode, LayoutFlaw, NodeId, NodeInfo, Site, SplitMachines,
+};
 
 use crate::{
     ConsensusConfig,
@@ -20,16 +22,20 @@ use crate::{
 
 /// The steady nodes, as the shard's roster has them.
 pub(super) struct Farm {
-    /// Each node and its rack, whether it is up or not.
+    /// Each node and its machine's rack, whether it is up or not.
     nodes: BTreeMap<NodeId, (RaftMember, Option<String>)>,
+    /// The racks that nodes name themselves, where those are not their machines'.
+    own_racks: BTreeMap<NodeId, Option<String>>,
     /// The nodes whose joins have been proposed and have yet to commit.
     joining: Vec<NodeInfo>,
     /// The nodes that are in service, and may be given a replica.
     pub hosts: Vec<RaftMember>,
     /// The nodes that are being drained.
-    pub leaving: BTreeSet<NodeId>,
+    leaving: BTreeSet<NodeId>,
     /// The nodes that a forced recovery may have left behind for good.
     given_up: BTreeSet<NodeId>,
+    /// The nodes whose machines may be in either of two racks, if the shard can do without them.
+    shunned: BTreeSet<NodeId>,
     /// Whether the leader has been told of all the nodes yet.
     pub is_described: bool,
     /// See [`Durability::domain`].
@@ -39,8 +45,20 @@ pub(super) struct Farm {
 
 impl Farm {
     pub fn new(config: ConsensusConfig) -> Self {
-        let (nodes, joining, hosts, leaving, given_up, domain) = Default::default();
-        Self { nodes, joining, hosts, leaving, given_up, is_described: false, domain, config }
+        let (nodes, own_racks, joining, hosts, leaving, given_up, shunned, domain) =
+            Default::default();
+        Self {
+            nodes,
+            own_racks,
+            joining,
+            hosts,
+            leaving,
+            given_up,
+            shunned,
+            is_described: false,
+            domain,
+            config,
+        }
     }
 
     pub fn describe<'a>(
@@ -49,6 +67,7 @@ impl Farm {
         given_up: BTreeSet<NodeId>,
     ) {
         self.nodes.clear();
+        self.own_racks.clear();
         (self.is_described, self.given_up) = (true, given_up);
         self.learn(nodes);
     }
@@ -80,22 +99,52 @@ impl Farm {
     }
 
     fn enter<'a>(&mut self, nodes: impl IntoIterator<Item = &'a NodeInfo>) {
+        for (node, rack) in std::mem::take(&mut self.own_racks) {
+            self.nodes.entry(node).and_modify(|it| it.1 = rack);
+        }
         self.nodes.extend(nodes.into_iter().map(|it| (it.node.id, (it.into(), it.rack.clone()))));
-        self.put_machines_in_one_rack();
+        let split = SplitMachines::of(self.counted().map(|it| it.1));
+        self.put_machines_in_one_rack(&split);
+        self.shunned = self.nodes_to_shun(&split);
         self.domain = Durability::of(self.counted().map(|it| it.1)).domain();
     }
 
     /// A machine that passed for two racks could have most of the voters. Its nodes may disagree while
-    /// racks are being named.
-    fn put_machines_in_one_rack(&mut self) {
+    /// racks are being named. One that may be in either of two counts as a rack of its own.
+    fn put_machines_in_one_rack(&mut self, split: &SplitMachines) {
         let mut racks = BTreeMap::<String, Option<String>>::new();
         for (member, rack) in self.nodes.values() {
             let known = racks.entry(member.machine.clone()).or_default();
-            *known = known.take().max(rack.clone());
+            *known = known.take().max(rack.clone()).filter(|_| !split.is_in_doubt(&member.machine));
         }
         for (member, rack) in self.nodes.values_mut().filter(|_| racks.len() > 1) {
-            rack.clone_from(&racks[&member.machine]);
+            if *rack != racks[&member.machine] {
+                let own = std::mem::replace(rack, racks[&member.machine].clone());
+                self.own_racks.insert(member.node, own);
+            }
         }
+    }
+
+    /// Such a machine shares a rack with others, and nobody knows with which. So it has no voters, unless
+    /// the other machines are all in one rack.
+    fn nodes_to_shun(&self, split: &SplitMachines) -> BTreeSet<NodeId> {
+        let able = self.counted().filter(|it| it.1.may_have_replica);
+        let doubted = able.clone().filter(|it| split.is_in_doubt(it.1.machine));
+        let others = able.filter(|it| !split.is_in_doubt(it.1.machine));
+        match DomainKind::Rack.divides(others.map(|it| Site::new(it.1.rack, it.1.machine))) {
+            true => doubted.map(|it| it.0.node).collect(),
+            false => BTreeSet::new(),
+        }
+    }
+
+    /// Whether a replica on `node` is to move elsewhere, although it may be sound.
+    pub fn is_leaving(&self, node: NodeId) -> bool {
+        self.leaving.contains(&node) || self.is_shunned(node)
+    }
+
+    /// Whether `node` is given no replica, since its rack is in doubt.
+    pub fn is_shunned(&self, node: NodeId) -> bool {
+        self.shunned.contains(&node)
     }
 
     fn counted(&self) -> impl Iterator<Item = (&RaftMember, FarmNode<'_>)> + Clone {

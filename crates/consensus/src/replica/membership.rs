@@ -126,10 +126,16 @@ impl MembershipKeeper<'_> {
             members.get_node(&id).is_some() && self.running.matched(id) <= *held
         });
         let voters = join_all(members.nodes().map(|(&id, member)| self.examine(id, member))).await;
-        let hosts = self.leader.farm.borrow().hosts.clone();
+        let mut hosts = self.leader.farm.borrow().hosts.clone();
+        hosts.retain(|it| !self.leader.farm.borrow().is_shunned(it.node));
         let placement = self.place(members, voters, hosts);
         let Some(domain) = placement.majority_without(&[]) else { return placement };
-        let hosts = self.answering_outside(members, domain).await;
+        let mut hosts = self.answering_outside(members, domain).await;
+        // A shard that commits nothing takes a node whose rack is in doubt, if no other answers.
+        let is_sure = |it: &RaftMember| !self.leader.farm.borrow().is_shunned(it.node);
+        if hosts.iter().any(is_sure) {
+            hosts.retain(is_sure);
+        }
         self.place(members, placement.voters, hosts)
     }
 
@@ -192,7 +198,7 @@ impl MembershipKeeper<'_> {
                 && !self.failing.lock().contains_key(&id),
             is_overdue: silence.max(failed_for).max(stuck_for) > self.handle.config.replace_after,
             vacancy,
-            is_leaving: self.leader.farm.borrow().leaving.contains(&member.node),
+            is_leaving: self.leader.farm.borrow().is_leaving(member.node),
         }
     }
 

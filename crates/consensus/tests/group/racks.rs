@@ -239,6 +239,22 @@ async fn a_node_that_names_no_rack_is_in_that_of_its_machine() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_machine_whose_nodes_name_two_racks_has_no_voter_if_others_can_do() {
+    // The last node is on the machine of the first.
+    for stray in ["b", "0"] {
+        let mut farm = Farm::new(Sides::Racks, "abcaa", 3).await;
+        let info = &mut farm.cluster.nodes[4].info;
+        (info.machine, info.rack) = ("n0".into(), Some(stray.into()));
+        farm.cluster.enrol_all().await;
+        for _ in 0..3 {
+            farm.offer_all_up().await;
+            sleep(A_WHILE).await;
+        }
+        farm.cluster.settle(&[1, 2, 3], &["first"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_dead_replica_is_replaced_only_on_its_own_side() {
     let mut farm = Farm::new(Sides::Racks, "aabbaab", 4).await;
     farm.cluster.kill(2).await;

@@ -227,7 +227,7 @@ impl Upload {
         };
         let goal = CopyGoal {
             least: layout.least,
-            durability: layout.durability,
+            durability: layout.durability.clone(),
             wanted: COPIES,
             waits_for_slow_nodes: true,
         };

@@ -47,9 +47,9 @@ impl ReportedCopies {
         known.digest == facts.digest && facts.dropped.is_subset(&known.dropped)
     }
 
-    /// How far apart the sound copies are.
-    pub fn spread(&self) -> Spread {
-        Spread::of(self.sound.values().map(|it| it.site()))
+    /// How far apart the sound copies surely are, by the farm's `rule`.
+    pub fn spread(&self, rule: &kiln_types::Durability) -> Spread {
+        rule.spread(self.sound.values().map(|it| it.site()))
     }
 }
 

@@ -13,5 +13,5 @@ pub fn durability(roster: &[RosterEntry]) -> Durability {
 /// What decides whether copies are enough to be confirmed. Repair goes by what is possible instead.
 pub fn confirming_nodes(roster: &[RosterEntry]) -> LiveNodes {
     let keeping = roster.iter().filter(|it| it.is_keeping());
-    LiveNodes::of(keeping.map(|it| &it.info)).under(durability(roster))
+    LiveNodes::under(&durability(roster), keeping.map(|it| &it.info))
 }

@@ -24,7 +24,7 @@ const SLOW_BYTES_PER_S: f64 = 10e6;
 pub(super) const LAGS_AT_TIMES: u32 = 3;
 
 /// When a shipment may stop. It aims for the number of copies in the pack's manifest.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct CopyGoal {
     /// The shipment fails if it gets fewer copies than this.
     pub least: usize,
@@ -138,8 +138,8 @@ impl<'a> Shipment<'a> {
     /// The named rack that has all the copies so far, if they need a second.
     fn only_rack(&self) -> Option<String> {
         let sites = self.receipts.iter().map(|it| it.1.site());
-        let needs_second =
-            self.goal.durability.copies().spans_racks() && !Spread::of(sites).spans_racks();
+        let rule = &self.goal.durability;
+        let needs_second = rule.copies().spans_racks() && !rule.spread(sites).spans_racks();
         self.receipts.first()?.1.rack.clone().filter(|_| needs_second)
     }
 
@@ -154,12 +154,12 @@ impl<'a> Shipment<'a> {
     /// Offers the pack to each of `untried` at most once. Returns whether it is durable.
     async fn pass(&mut self, mut untried: Vec<&NodeInfo>) -> bool {
         let Self { cluster, own, request, goal, receipts, refusals } = self;
-        let (cluster, health, CopyGoal { least, durability, wanted, waits_for_slow_nodes }) =
-            (*cluster, &cluster.health, *goal);
+        let (cluster, health) = (*cluster, &cluster.health);
+        let CopyGoal { least, ref durability, wanted, waits_for_slow_nodes } = *goal;
         let needed = durability.copies().needed_for(least);
         let is_durable = |receipts: &[(NodeRef, NodeInfo)]| {
             receipts.len() >= least
-                && Spread::of(receipts.iter().map(|it| it.1.site())).covers(needed)
+                && durability.spread(receipts.iter().map(|it| it.1.site())).covers(needed)
         };
         let copies = usize::from(request.pack.manifest.copies.max(wanted)).max(least);
         let allowance = Duration::from_secs_f64(request.pack.data.len() as f64 / SLOW_BYTES_PER_S);
@@ -178,7 +178,8 @@ impl<'a> Shipment<'a> {
         while !(receipts.len() >= copies && is_durable(receipts)) {
             while refusals.len() < MAX_TRIES
                 && !matches!(refusals.last(), Some(WritePackError::OverQuota(_)))
-                && let Some(next) = choose(&mut untried, receipts, &in_flight, copies, needed)
+                && let Some(next) =
+                    choose(&mut untried, receipts, &in_flight, copies, (durability, needed))
             {
                 in_flight.push(next);
                 calls.push(offer(cluster, *own, request, next));
@@ -237,15 +238,15 @@ fn choose<'n>(
     receipts: &[(NodeRef, NodeInfo)],
     in_flight: &[&NodeInfo],
     copies: usize,
-    needed: Spread,
+    (rule, needed): (&Durability, Spread),
 ) -> Option<&'n NodeInfo> {
     let used = receipts.iter().map(|it| &it.1).chain(in_flight.iter().copied());
     let used = Vec::from_iter(used.map(NodeInfo::site));
-    let spread = Spread::of(used.iter().copied());
+    let spread = rule.spread(used.iter().copied());
     if used.len() >= copies && spread.covers(needed) {
         return None;
     }
-    let widens = |site: Site| Spread::of(used.iter().copied().chain([site])) != spread;
+    let widens = |site: Site<'n>| rule.spread(used.iter().copied().chain([site])) != spread;
     let index = (0..untried.len()).min_by_key(|&index| untried[index].site().crowding(&used))?;
     (used.len() < copies || widens(untried[index].site())).then(|| untried.remove(index))
 }

@@ -28,7 +28,9 @@ impl StoreNode {
     }
 
     async fn trim(&self, shard: ShardId) -> Result<()> {
-        let live_nodes = LiveNodes::of(&self.cluster.catalog.keepers().await?);
+        let keepers = self.cluster.catalog.keepers().await?;
+        let rule = kiln_types::Durability::of(keepers.iter().map(Into::into));
+        let live_nodes = LiveNodes::under(&rule, &keepers);
         let surpluses = self.cluster.catalog.surpluses(shard, &live_nodes).await?;
         let plans = surpluses.iter().filter_map(|surplus| plan(surplus, &live_nodes));
         let due = stream::iter(Vec::from_iter(plans)).take_until(sleep(self.cluster.tuning.hold()));

@@ -18,11 +18,14 @@ impl Sessions {
         for node in up {
             let Some(session) = self.session_mut(node.node.id) else { continue };
             let partners = ring.partners_of(node);
-            let now = (partners.iter().map(|partner| partner.node).collect(), durability);
+            let now = (partners.iter().map(|partner| partner.node).collect(), durability.clone());
             if now != session.partners {
                 session.partners = now;
                 let nodes = partners.into_iter().cloned().collect();
-                self.order(node.node.id, Order::Partners(Partners { nodes, durability }));
+                self.order(
+                    node.node.id,
+                    Order::Partners(Partners { nodes, durability: durability.clone() }),
+                );
             }
         }
     }
