@@ -50,7 +50,16 @@ Several old disks at once can still fork a shard. That is outside the guarantees
 - **A bug of the first version:** the leader waited for that quorum before it answered the probe. A deposed leader has none, so the restarted replicas that were to depose it waited for ever.
   Seeds 76 and 81 of the simulation's `consensus` showed it. It now answers at once, and `a_deposed_leader_answers_*` has that history.
 
-Entries are compared by term and index. So a fork goes unnoticed if it has passed that index in the same term, or has purged its log beyond it. A hash of the history would close that, at the price of a new format for every entry and snapshot.
+Entries were at first compared only by term and index. So a fork went unnoticed if it had passed that index in the same term, or had purged its log beyond it. Neither is unlikely: both branches begin with a restart, and so with the same next term.
+
+| Option | Trouble |
+|---|---|
+| A hash of the history in every entry and snapshot | A new format for both, and work for each commit. It still says nothing of a purged index. |
+| Raise the term by a random amount after a restart | A replica that restarts during an election would depose the winner, and purged logs would stay blind. |
+| **A number in the first entry of each leadership, and a list of those that outlives the entries** | Chosen. A commit costs nothing more. |
+
+A probe carries the *era* of the asker's last commit. A leader sends its list with the first append of each stream, and with each snapshot, whose receiver keeps it. That is at most about 10 kB.
+The list has 512 eras, so a fork that has had over 250 elections and purged its log is still unnoticed. So is one from a commit of a leadership that format 13 began, if its log was purged in that format.
 
 ## A last write of zeros
 
@@ -60,6 +69,9 @@ A file of an earlier format gets this when it is next written afresh. A disk tha
 ## An abandoned majority
 
 After `force-recover --accept-loss`, the nodes that were left out can confirm jobs if they run where they cannot reach a survivor. No rule prevents that. They hold the same bytes and hear the same silence as when the survivor is dead, and a majority must then carry on.
+A client could carry the generation, and refuse an earlier one. But a client that has met the survivor can tell nothing to one that has not, and `cluster.json` is shared and may be read-only. The credentials that a forcing hands out could serve, since the abandoned nodes have never heard of their generation. But nor has a farm that was restored with `--keep-credentials`, which must accept them. Neither was built.
+`a_majority_that_a_forcing_left_out_commits_nothing_though_it_reaches_no_survivor` is expected to fail.
+
 Revoking them in the new generation does not help, since they have their own registry. They stop within about five seconds of reaching a survivor, and they [erase nothing](bugs/abandoned-nodes-outvote-the-forced.md).
 
 ## Checks that changed

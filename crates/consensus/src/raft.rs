@@ -33,10 +33,12 @@ impl From<&NodeInfo> for RaftMember {
 /// What a log entry holds, besides Raft's own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Proposal {
-    /// Starts a leadership, which is numbered by this entry's index.
-    Begin,
+    /// [`Self::Begin`], as it was before format 14.
+    EarlierBegin,
     /// An encoded list of commands. They are applied only if `batch_id` is the next in sequence.
     Batch { batch_id: BatchId, commands: Bytes },
+    /// Starts a leadership, which is numbered by this entry's index. `nonce` differs for each process.
+    Begin { nonce: u64 },
 }
 
 /// Identifies a batch by its leadership and its position in that leadership's sequence.
@@ -49,7 +51,7 @@ pub(crate) struct BatchId {
 impl fmt::Display for Proposal {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Begin => f.write_str("begin"),
+            Self::EarlierBegin | Self::Begin { .. } => f.write_str("begin"),
             Self::Batch { batch_id, commands } => {
                 write!(f, "{batch_id:?}, {} bytes", commands.len())
             }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc};
 
 use kiln_net::{Network, Precedence};
-use kiln_types::{Incarnation, NodeInfo, ShardId, ShardIdentity};
+use kiln_types::{NodeInfo, ShardId, ShardIdentity};
 use parking_lot::Mutex;
 use tokio::{runtime, sync::mpsc};
 
@@ -37,7 +37,6 @@ struct ReplicasInner<C> {
     drafting: Arc<tokio::sync::Mutex<()>>,
     peers: Arc<Peers>,
     config: ConsensusConfig,
-    incarnation: Incarnation,
     runtime: runtime::Handle,
     started: mpsc::Sender<Replica<C>>,
     handles: Mutex<BTreeMap<ShardId, Arc<ReplicaHandle>>>,
@@ -68,9 +67,9 @@ impl<C: LogCommand> Replicas<C> {
             peers: Arc::new(Peers {
                 network: network.with_own_connections().with_precedence(Precedence::Replica),
                 me: info.into(),
+                nonce: info.node.incarnation.0 ^ u64::from_le_bytes(info.node.id.0),
             }),
             config,
-            incarnation: info.node.incarnation,
             runtime: runtime::Handle::current(),
             started,
             drafting: Arc::default(),
@@ -121,7 +120,7 @@ impl<C: LogCommand> Replicas<C> {
 
     /// A number that differs for each process.
     pub(crate) fn nonce(&self) -> u64 {
-        self.0.incarnation.0 ^ u64::from_le_bytes(self.0.peers.me.node.0)
+        self.0.peers.nonce
     }
 
     pub(crate) fn network(&self) -> &Network {

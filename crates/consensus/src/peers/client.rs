@@ -30,7 +30,7 @@ use crate::{
     config::{BATCH_BYTES, ELECTION_MAX},
     raft::{RaftMember, ReplicaId, Types, Vote, entry_bytes},
     replica::ReplicaHandle,
-    storage::{Snapshot, SnapshotImage},
+    storage::{Outline, Snapshot, SnapshotImage},
 };
 
 /// Long enough for a stalled fsync.
@@ -96,6 +96,10 @@ impl PeerClient {
         reply.and_then(|reply| reply.ok_or(CallError::Absent)).map_err(unreachable)
     }
 
+    fn outline(&self) -> Option<Outline> {
+        self.handle.running()?.log.outline()
+    }
+
     fn may_lead(&self) -> Result<(), Unreachable<Types>> {
         match self.handle.is_muted() {
             true => Err(Unreachable::from_string("making way for another leader")),
@@ -113,6 +117,7 @@ impl PeerClient {
         let (sender, receiver) = opened.map_err(unreachable)?;
         let pipeline = Pipeline {
             envelope: self.envelope.clone(),
+            outline: self.outline(),
             input: Some(input),
             sender,
             receiver,
@@ -146,9 +151,9 @@ impl PeerClient {
             )
             .await?;
         }
-        let envelope = self.envelope.clone();
-        self.call(InstallSnapshot { envelope, snapshot_id, meta, next_batch_id }, INSTALL_TIMEOUT)
-            .await
+        let (envelope, outline) = (self.envelope.clone(), self.outline());
+        let install = InstallSnapshot { envelope, snapshot_id, meta, next_batch_id, outline };
+        self.call(install, INSTALL_TIMEOUT).await
     }
 }
 
@@ -161,7 +166,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         _: RPCOption,
     ) -> AppendOutcome {
         self.may_lead()?;
-        let append = Append { envelope: self.envelope.clone(), request };
+        let append = Append { envelope: self.envelope.clone(), request, outline: None };
         Ok(self.call(append, ELECTION_MAX).await?.into())
     }
 
@@ -226,6 +231,8 @@ impl RaftNetworkV2<Types> for PeerClient {
 /// Sends appends without waiting for the answers to earlier ones.
 struct Pipeline<S> {
     envelope: RaftEnvelope,
+    /// Goes with the first append.
+    outline: Option<Outline>,
     input: Option<S>,
     sender: Sender<Append>,
     receiver: Receiver<Appended>,
@@ -282,6 +289,7 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<S> {
     fn send(&mut self, request: AppendEntriesRequest<Types>) -> Result<(), CallError> {
         (self.has_sent, self.notice) = (true, None);
         self.unanswered.push_back((Instant::now(), request.entries.iter().map(entry_bytes).sum()));
-        Ok(self.sender.send(&Append { envelope: self.envelope.clone(), request })?)
+        let (envelope, outline) = (self.envelope.clone(), self.outline.take());
+        Ok(self.sender.send(&Append { envelope, request, outline })?)
     }
 }

@@ -64,6 +64,8 @@ pub(crate) async fn ask_around(
 pub(crate) struct Peers {
     pub network: Network,
     pub me: RaftMember,
+    /// A number that differs for each process.
+    pub nonce: u64,
 }
 
 impl Peers {

@@ -121,7 +121,7 @@ impl<C: LogCommand> Replicas<C> {
             self.handle(append.envelope.shard)?.borrow(&running, append.request);
             return None;
         }
-        let request = Some(append.request).filter(|it| !running.is_from_fork(it))?;
+        let request = Some(append.request).filter(|it| !running.is_from_fork(it, None))?;
         running.raft.append_entries(request).await.ok().map(Appended::from)
     }
 
@@ -135,11 +135,13 @@ impl<C: LogCommand> Replicas<C> {
         let running = self.recipient(&first.envelope)?;
         let rest =
             stream::unfold(appends, async |mut appends| Some((appends.recv().await?, appends)));
-        let requests = stream::iter([first]).chain(rest).map(|append| append.request);
+        let requests = stream::iter([first]).chain(rest);
         let replica = Arc::downgrade(&running);
-        let is_sound =
-            move |it: &_| ready(replica.upgrade().is_some_and(|to| !to.is_from_fork(it)));
-        let mut results = std::pin::pin!(running.raft.stream_append(requests.take_while(is_sound)));
+        let is_sound = move |Append { request, outline, .. }: &Append| {
+            ready(replica.upgrade().is_some_and(|to| !to.is_from_fork(request, outline.as_ref())))
+        };
+        let requests = requests.take_while(is_sound).map(|append| append.request);
+        let mut results = std::pin::pin!(running.raft.stream_append(requests));
         drop(running);
         loop {
             answers.send(&results.next().await?.ok()?.into()).ok()?;
@@ -161,7 +163,7 @@ impl<C: LogCommand> Replicas<C> {
         self,
         install: InstallSnapshot,
     ) -> Option<SnapshotResponse<Types>> {
-        let InstallSnapshot { envelope, snapshot_id, meta, next_batch_id } = install;
+        let InstallSnapshot { envelope, snapshot_id, meta, next_batch_id, outline } = install;
         let running = self.recipient(&envelope)?;
         let (_, state) = running.incoming.lock().take_if(|(received, state)| {
             *received == snapshot_id && state.len() as u64 == snapshot_id.total_bytes
@@ -170,7 +172,8 @@ impl<C: LogCommand> Replicas<C> {
         // knows of. After a restart that drops later commits too, so cut it only at the conflict.
         let (vote, prev_log_id) = (snapshot_id.vote, meta.last_log_id);
         let cut = AppendEntriesRequest { vote, prev_log_id, entries: vec![], leader_commit: None };
-        let cut = Some(cut).filter(|it| !running.is_from_fork(it))?;
+        let cut = Some(cut).filter(|it| !running.is_from_fork(it, outline.as_ref()))?;
+        running.log.expect_snapshot(outline);
         _ = running.raft.append_entries(cut).await.ok()?;
         let image = SnapshotImage { meta: meta.clone(), next_batch_id, state: state.into() };
         let snapshot = Snapshot { meta, snapshot: image };

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     lineage::{Lineage, MembersNote},
     raft::{BatchId, LogId, Membership, RaftMember, ReplicaId, SnapshotMeta, Types, Vote},
+    storage::{Commit, Outline},
 };
 
 macro_rules! calls {
@@ -99,6 +100,8 @@ pub(crate) struct SendCanary(pub SocketAddr);
 pub(crate) struct Append {
     pub envelope: RaftEnvelope,
     pub request: AppendEntriesRequest<Types>,
+    /// Only the first append of a stream has it.
+    pub outline: Option<Outline>,
 }
 
 /// [`AppendResult`], which has no encoding of its own.
@@ -156,6 +159,7 @@ pub(crate) struct InstallSnapshot {
     pub snapshot_id: SnapshotId,
     pub meta: SnapshotMeta,
     pub next_batch_id: BatchId,
+    pub outline: Option<Outline>,
 }
 
 /// Asks a node what it holds of a shard. It is answered even by a replica that is recovering.
@@ -174,7 +178,7 @@ pub(crate) struct Probe {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct KnownCommit {
     pub lineage: u64,
-    pub entry: LogId,
+    pub entry: Commit,
 }
 
 impl Probe {
@@ -248,7 +252,7 @@ pub(crate) struct ReplicaProgress {
     /// The end of its log, fsynced or not.
     pub last: Option<LogId>,
     /// The latest entry that it knows to have committed.
-    pub committed: Option<LogId>,
+    pub committed: Option<Commit>,
     /// The newest membership in its log.
     pub members: Membership,
     /// Whether it leads, or has just heard from a leader.

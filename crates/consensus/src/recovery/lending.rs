@@ -40,7 +40,7 @@ pub(crate) async fn lend(handle: &ReplicaHandle, own: &ReplicaProgress, log: &Lo
         let vote = Vote::new_committed(0, own.id);
         let request = Loan { vote, prev_log_id, entries, leader_commit: None };
         let envelope = handle.peers.envelope(handle.shard(), own.lineage.key(), peer.id);
-        let append = Append { envelope, request };
+        let append = Append { envelope, request, outline: None };
         Some(async move { peers::call(&handle.peers.network, address, &append, STUCK_AFTER).await })
     });
     join_all(Vec::from_iter(calls)).await;

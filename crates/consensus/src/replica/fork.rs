@@ -9,16 +9,19 @@ use std::net::SocketAddr;
 use openraft::raft::AppendEntriesRequest;
 
 use super::RunningReplica;
-use crate::{peers::wire::KnownCommit, raft::Types};
+use crate::{peers::wire::KnownCommit, raft::Types, storage::Outline};
 
 impl RunningReplica {
     /// Whether `append` comes from the leader of another branch, and must be ignored. Raft does not
     /// compare entries that have committed. With that leader's heartbeats ignored too, this replica
     /// soon probes it, which stops it.
-    pub fn is_from_fork(&self, append: &AppendEntriesRequest<Types>) -> bool {
-        let ids = append.prev_log_id.into_iter().chain(append.entries.iter().map(|it| it.log_id));
+    pub fn is_from_fork(
+        &self,
+        append: &AppendEntriesRequest<Types>,
+        outline: Option<&Outline>,
+    ) -> bool {
         let (term, mut forked_term) = (append.vote.leader_id.term, self.forked_term.lock());
-        if self.log.contradicts(ids) && term >= self.metric(|it| it.current_term) {
+        if self.log.contradicts(append, outline) && term >= self.metric(|it| it.current_term) {
             *forked_term = Some(term);
         }
         *forked_term == Some(term)

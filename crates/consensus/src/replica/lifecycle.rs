@@ -416,7 +416,7 @@ fn progress(saved: &SavedReplica) -> ReplicaProgress {
         lineage: saved.log.identity.lineage(),
         vote: saved.log.vote,
         last: saved.last(),
-        committed: saved.log.committed,
+        committed: saved.log.last_commit(),
         members: saved.members(),
         planned_count: saved.log.identity.planned_count,
         has_gap: saved.has_gap(),

@@ -43,7 +43,8 @@ pub(super) async fn run<C: LogCommand>(
     loop {
         let Some(term) = until_term(running, |term| term.is_some()).await else { continue };
         // Raft refuses writes until it has heard from a quorum, and again when it stops hearing.
-        let Ok(Ok(begun)) = write(running, term, Proposal::Begin).await.await else {
+        let begin = Proposal::Begin { nonce: handle.peers.nonce };
+        let Ok(Ok(begun)) = write(running, term, begin).await.await else {
             sleep(HEARTBEAT / 10).await;
             continue;
         };

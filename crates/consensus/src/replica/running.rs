@@ -28,7 +28,7 @@ use crate::{
     },
     raft::{LogId, Membership, Metrics, RaftMember, ReplicaId},
     recovery::{Floor, lending::Loan, rule},
-    storage::{RaftLog, ReplicaIdentity},
+    storage::{Commit, RaftLog, ReplicaIdentity},
 };
 
 pub(crate) struct RunningReplica {
@@ -56,7 +56,7 @@ pub(crate) struct RunningReplica {
     /// holds commands back for that.
     pub majority_holder: Mutex<Option<String>>,
     /// The last commit that it was told of and lacked, and who has it. See [`super::fork`].
-    pub(super) missing_commit: watch::Sender<Option<(LogId, Option<SocketAddr>)>>,
+    pub(super) missing_commit: watch::Sender<Option<(Commit, Option<SocketAddr>)>>,
     /// The term of the latest leader whose log contradicts this replica's commits.
     pub(super) forked_term: Mutex<Option<u64>>,
     /// See [`ReplicaIdentity::owed`].
@@ -190,7 +190,7 @@ impl RunningReplica {
     pub async fn progress(&self) -> Option<ReplicaProgress> {
         let (id, lineage) = (self.id(), self.lineage.clone());
         let (planned_count, owed, committed) =
-            (self.planned_count, self.owed, self.log.committed());
+            (self.planned_count, self.owed, self.log.last_commit());
         let (floor, silence) = (*self.floor.lock(), self.silence().unwrap_or(Duration::MAX));
         let is_held = self.majority_holder.lock().is_some();
         let progress = self.raft.with_raft_state(move |state| {
@@ -219,7 +219,7 @@ impl RunningReplica {
         let (snapshot, members) = self.metric(|it| (it.snapshot, it.membership_config.clone()));
         let (last, members) = (self.log.last_durable().max(snapshot), members.membership().clone());
         let (id, lineage, vote) = (self.id(), self.lineage.clone(), self.log.vote());
-        let committed = self.log.committed();
+        let committed = self.log.last_commit();
         ReplicaProgress {
             id,
             lineage,

@@ -74,7 +74,7 @@ impl StateMachine {
         self.grown_bytes += entry_bytes(&entry) as u64;
         self.applied.last_log_id = Some(entry.log_id);
         match entry.payload {
-            EntryPayload::Normal(Proposal::Begin) => {
+            EntryPayload::Normal(Proposal::EarlierBegin | Proposal::Begin { .. }) => {
                 self.next_batch_id = BatchId { leadership_id: entry.log_id.index, sequence: 0 };
                 self.event_sender.begin(self.next_batch_id.leadership_id).await?;
             }

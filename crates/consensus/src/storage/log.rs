@@ -12,6 +12,7 @@ use std::{
 
 use openraft::{
     EntryPayload, LogIdOptionExt, LogState, RaftLogReader,
+    raft::AppendEntriesRequest,
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::Mutex;
@@ -22,7 +23,7 @@ use tokio::{
 };
 
 use super::{
-    LogContents, ReplicaFiles,
+    Commit, LogContents, Outline, ReplicaFiles,
     log_file::{self, LogFile, LogRecord, Tail},
 };
 use crate::{
@@ -112,15 +113,34 @@ impl RaftLog {
         self.0.state.lock().contents.committed
     }
 
-    /// See [`LogContents::has_commit`].
-    pub fn has_commit(&self, id: LogId) -> bool {
-        self.0.state.lock().contents.has_commit(id)
+    /// See [`LogContents::last_commit`].
+    pub fn last_commit(&self) -> Option<Commit> {
+        self.0.state.lock().contents.last_commit()
     }
 
-    /// Whether it [contradicts](LogContents::contradicts) any of `ids`.
-    pub fn contradicts(&self, mut ids: impl Iterator<Item = LogId>) -> bool {
+    /// See [`LogContents::has_commit`].
+    pub fn has_commit(&self, commit: Commit) -> bool {
+        self.0.state.lock().contents.has_commit(commit)
+    }
+
+    /// See [`LogContents::contradicts`].
+    pub fn contradicts(
+        &self,
+        append: &AppendEntriesRequest<Types>,
+        outline: Option<&Outline>,
+    ) -> bool {
+        self.0.state.lock().contents.contradicts(append, outline)
+    }
+
+    /// What a follower needs to check that this log continues its own.
+    pub fn outline(&self) -> Option<Outline> {
         let contents = &self.0.state.lock().contents;
-        ids.any(|id| contents.contradicts(id))
+        Some(Outline { eras: contents.eras.clone(), last_index: contents.last()?.index })
+    }
+
+    /// Gives it the eras to keep when a snapshot from the log with this `outline` takes its place.
+    pub fn expect_snapshot(&self, outline: Option<Outline>) {
+        self.0.state.lock().contents.offered_eras = outline.map(|it| it.eras);
     }
 
     /// The highest index that can be purged while keeping about `kept_bytes` of the log up to

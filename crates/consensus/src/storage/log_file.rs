@@ -15,15 +15,19 @@ use std::{borrow::Cow, collections::VecDeque, io};
 
 use bytes::Bytes;
 use kiln_types::ShardIdentity;
-use openraft::LogIdOptionExt;
+use openraft::{LogIdOptionExt, raft::AppendEntriesRequest};
 use serde::{Deserialize, Serialize};
 
-use super::{ReplicaFiles, ReplicaLoadError, damaged, encode_header, frame, split_header};
+use super::{
+    ReplicaFiles, ReplicaLoadError, damaged, encode_header,
+    eras::{Commit, Era, Eras, Outline},
+    frame, split_header,
+};
 use crate::{
     DiskFile, LazyBytes, NewFile,
     config::BATCH_BYTES,
     lineage::{Forcing, Lineage},
-    raft::{LogId, RaftEntry, RaftMember, ReplicaId, Vote, entry_bytes},
+    raft::{LogId, RaftEntry, RaftMember, ReplicaId, Types, Vote, entry_bytes},
 };
 
 /// No real log gets this far, and Raft panics if an index overflows.
@@ -99,6 +103,8 @@ pub(super) enum LogRecord<'a> {
     Purge(LogId),
     /// The entries up to and including this one have committed.
     Commit(LogId),
+    /// The eras of the entries that have been purged.
+    Eras(Eras),
 }
 
 impl LogRecord<'_> {
@@ -116,11 +122,15 @@ pub(crate) struct LogContents {
     /// The latest entry that it knows to have committed.
     pub committed: Option<LogId>,
     pub entries: VecDeque<RaftEntry>,
+    pub(super) eras: Eras,
+    /// Those of the leader whose snapshot is about to take the log's place. They are not saved.
+    pub(super) offered_eras: Option<Eras>,
 }
 
 impl LogContents {
     pub fn new(identity: ReplicaIdentity) -> Self {
-        Self { identity, vote: None, purged: None, committed: None, entries: VecDeque::new() }
+        let (vote, purged, committed, entries, eras, offered_eras) = Default::default();
+        Self { identity, vote, purged, committed, entries, eras, offered_eras }
     }
 
     pub fn last(&self) -> Option<LogId> {
@@ -138,15 +148,47 @@ impl LogContents {
         self.purged == Some(id) || entry.is_some_and(|entry| entry.log_id == id)
     }
 
-    /// Whether it has the committed entry `id`, as far as it can tell of one that has been purged.
-    pub(super) fn has_commit(&self, id: LogId) -> bool {
+    /// Whether it has the entry `id`, or has purged one that may have been it.
+    fn reaches(&self, id: LogId) -> bool {
         self.holds(id) || self.purged.is_some_and(|it| id.index < it.index && id < it)
     }
 
-    /// Whether an entry that has committed, and that it still has, is in the place of `id`.
-    pub(super) fn contradicts(&self, id: LogId) -> bool {
+    /// Whether it has `commit`, as far as it can tell of one whose era is forgotten.
+    pub(super) fn has_commit(&self, Commit { entry, era }: Commit) -> bool {
+        self.reaches(entry) && !self.eras.differ_at(entry.index, era)
+    }
+
+    /// [`Self::committed`], which is ahead of the log while a snapshot is being installed.
+    pub fn last_commit(&self) -> Option<Commit> {
+        let entry = self.committed?;
+        Some(Commit { entry, era: self.eras.at(entry.index).filter(|_| self.reaches(entry)) })
+    }
+
+    /// Whether a leader's `append`, or the `outline` of its log, has another history than this log's commits.
+    pub(super) fn contradicts(
+        &self,
+        append: &AppendEntriesRequest<Types>,
+        outline: Option<&Outline>,
+    ) -> bool {
         let committed = self.purged.next_index()..self.committed.next_index();
-        committed.contains(&id.index) && !self.holds(id)
+        let is_displaced = |id: LogId| committed.contains(&id.index) && !self.holds(id);
+        let is_twin = |it: &RaftEntry| {
+            let era = Era::of_leadership(it).filter(|_| self.reaches(it.log_id));
+            era.is_some() && self.eras.differ_at(it.log_id.index, era)
+        };
+        let has_parted = |Outline { eras, last_index }: &Outline| {
+            let index =
+                self.last_commit().filter(|it| it.era.is_some())?.entry.index.min(*last_index);
+            Some(self.eras.differ_at(index, eras.at(index)))
+        };
+        append.prev_log_id.is_some_and(is_displaced)
+            || append.entries.iter().any(|it| is_displaced(it.log_id) || is_twin(it))
+            || outline.and_then(has_parted) == Some(true)
+    }
+
+    pub(super) fn push(&mut self, entry: RaftEntry) {
+        self.eras.append(self.last(), &entry);
+        self.entries.push_back(entry);
     }
 
     /// A batch of the entries that come after `last`, the end of another log, and the id before them. If
@@ -190,8 +232,12 @@ impl LogContents {
                 return Err(io::Error::other("it refuses to drop entries that have committed"));
             }
             LogRecord::Commit(id) => self.committed = self.committed.max(Some(id)),
-            LogRecord::Append(entry) => self.entries.push_back(entry.into_owned()),
-            LogRecord::Truncate(index) => self.entries.truncate(self.count_before(index)),
+            LogRecord::Append(entry) => self.push(entry.into_owned()),
+            LogRecord::Truncate(index) => {
+                self.eras.truncate(index.max(self.purged.next_index()));
+                self.entries.truncate(self.count_before(index));
+            }
+            LogRecord::Eras(eras) => self.eras = eras,
             LogRecord::Purge(id) => drop(self.purge(id)),
         }
         Ok(())
@@ -199,6 +245,9 @@ impl LogContents {
 
     /// Takes out the entries up to and including `id`.
     pub(super) fn purge(&mut self, id: LogId) -> VecDeque<RaftEntry> {
+        if Some(id) > self.purged && !self.holds(id) {
+            self.eras.replace_through(id, self.offered_eras.take());
+        }
         let kept = self.entries.split_off(self.count_before(id.index.saturating_add(1)));
         self.purged = self.purged.max(Some(id));
         std::mem::replace(&mut self.entries, kept)
@@ -210,6 +259,7 @@ impl LogContents {
         let start = [
             self.vote.map(LogRecord::Vote),
             self.purged.map(LogRecord::Purge),
+            self.purged.map(|it| LogRecord::Eras(self.eras.through(it))),
             self.committed.map(LogRecord::Commit),
         ];
         let entries = self.entries.iter().map(|entry| LogRecord::Append(Cow::Borrowed(entry)));

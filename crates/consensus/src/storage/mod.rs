@@ -2,6 +2,7 @@
 
 #[cfg(test)]
 mod conformance;
+mod eras;
 mod frame;
 #[cfg(test)]
 mod fuzz;
@@ -16,6 +17,7 @@ use kiln_types::ShardId;
 use openraft::{EntryPayload, type_config::alias::CommittedLeaderIdOf};
 use serde::{Serialize, de::DeserializeOwned};
 
+pub(crate) use eras::{Commit, Outline};
 pub(crate) use log::RaftLog;
 pub(crate) use log_file::{LogContents, ReplicaIdentity};
 pub(crate) use snapshot::{Snapshot, SnapshotImage, Snapshots};
@@ -140,7 +142,7 @@ impl ReplicaFiles {
         let replaced = covered.filter(|&covered| !log.holds(covered));
         if replaced.is_some() {
             log.entries.clear();
-            log.purged = replaced;
+            (log.purged, log.eras) = (replaced, Default::default());
         }
         Ok(Some(SavedReplica { log, tail: replaced.is_none().then_some(tail), snapshot }))
     }
@@ -223,7 +225,7 @@ impl SavedReplica {
         let log_id = LogId::new(CommittedLeaderIdOf::<Types>::new(force.term), index);
         if self.last() == kept {
             let payload = EntryPayload::Membership(force.voters.clone().into());
-            self.log.entries.push_back(RaftEntry { log_id, payload });
+            self.log.push(RaftEntry { log_id, payload });
         }
         let identity = &mut self.log.identity;
         (identity.forcings, identity.owed) = (force.lineage.forcings.clone(), None);

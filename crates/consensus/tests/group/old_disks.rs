@@ -108,3 +108,48 @@ async fn a_deposed_leader_answers_the_restarted_replicas_whose_commits_it_lacks(
     start(&mut cluster, &[1, 2]).await;
     cluster.settle(&[0, 1, 2], &["a", "b"]).await;
 }
+
+/// Restores three of four replicas from before "b", while the fourth is cut off, and commits `commands`
+/// there. Both branches begin with a restart, so that they use the same terms.
+async fn check_long_fork_is_stopped(commands: &[String]) {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::new(4, 4).await;
+        cluster.commit("a").await;
+        cluster.settle(&[0, 1, 2, 3], &["a"]).await;
+        for node in 0..4 {
+            cluster.kill(node).await;
+        }
+        let images = [0, 1, 2].map(|node| cluster.nodes[node].disk.image());
+        start(&mut cluster, &[0, 1, 2]).await;
+        cluster.commit("b").await;
+        cluster.start(3).await;
+        cluster.settle(&[0, 1, 2, 3], &["a", "b"]).await;
+        sleep(A_WHILE).await;
+        cluster.nodes[3].endpoint.cut();
+        for (node, image) in images.iter().enumerate() {
+            cluster.kill(node).await;
+            cluster.nodes[node].disk.restore(image);
+        }
+        start(&mut cluster, &[0, 1, 2]).await;
+        for command in commands {
+            cluster.commit(command).await;
+            sleep(std::time::Duration::from_millis(500)).await;
+        }
+        if restarts {
+            cluster.kill(3).await;
+            cluster.start(3).await;
+        }
+        cluster.nodes[3].endpoint.heal();
+        check_fork_is_stopped(cluster, &[0, 1, 2], &[3]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_has_passed_the_last_commit_in_the_same_term_is_stopped() {
+    check_long_fork_is_stopped(&vec!["c".into(); 10]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_has_compacted_its_log_beyond_the_last_commit_is_stopped() {
+    check_long_fork_is_stopped(&vec!["c".repeat(100_000); 10]).await;
+}

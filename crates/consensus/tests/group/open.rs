@@ -37,3 +37,22 @@ async fn a_shard_that_was_forced_down_to_one_replica_restarts_by_itself() {
     lose_power(&mut cluster, &[0]).await;
     assert_led(&cluster).await;
 }
+
+/// No rule can pass this. The three see just what they would if the first had died.
+#[tokio::test(start_paused = true)]
+#[should_panic = "they lead"]
+async fn a_majority_that_a_forcing_left_out_commits_nothing_though_it_reaches_no_survivor() {
+    let mut cluster = Cluster::new(4, 4).await;
+    cluster.commit("a").await;
+    for node in 1..4 {
+        cluster.kill(node).await;
+    }
+    sleep(A_WHILE).await;
+    cluster.plan(&[0]).await.unwrap().carry_out(&cluster.operator()).await.unwrap();
+    cluster.kill(0).await;
+    for node in 1..4 {
+        cluster.start(node).await;
+    }
+    sleep(4 * A_WHILE).await;
+    assert!(cluster.leadership().is_none(), "they lead");
+}
