@@ -57,3 +57,24 @@ The cold cook took 13 s before, and 35 to 44 s after. It costs 32 ms more for ea
 With batches of 200, one run of 700 textures cost 22 ms more for each, but an edit then cost 6.8 processor seconds. So the example has the smaller batches.
 
 What stands in the way is the fork and the page faults that follow it. An author whose items are this small can give one call a list of files.
+
+## A second look
+
+Outside the sandbox, a batch of 50 textures cost 24 to 31 ms of processor time for each, half of it in the kernel, with 2,330 page faults. The machine was busy, and each figure is the range of five runs.
+
+| Part | ms for each item |
+|---|---|
+| Starting the batch's Python, with numpy and Pillow | 2.7 |
+| The runner's own work, with the fork | 2.7 |
+| The item's start, its arguments and its end | 3.5 |
+| The user's top level | 4 to 6 |
+| The function, with the import of Pillow's PNG plugin | 5 to 6 |
+| Not traced, which includes freeing the process | About 5 |
+
+| Trial | Faults | ms, beside 24.3-29.7 |
+|---|---|---|
+| Huge pages for `malloc` | 1,850-2,170 | 22.6-26.7. Not kept: it is near the noise, and depends on the node's kernel. |
+| `malloc` in place of Python's allocator | 2,450 | 24.3-29.2. Not kept. |
+| **Do not make a set of all modules' names in each item** | 2,260 | No change that could be measured |
+
+No part is large, so no small change wins much back. The cook was not timed again on a cluster.
