@@ -7,15 +7,17 @@
 //!
 //! All figures count one copy of the data.
 
+mod table;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
-use imbl::OrdMap;
 use kiln_types::{FIRST_OPERATOR, PackId};
 use serde::{Deserialize, Serialize};
 
+use self::table::AccountTable;
 use crate::Reply;
 
 /// The quota value that means no limit.
@@ -163,10 +165,14 @@ pub struct Statement {
 }
 
 /// What one node may admit for each user without asking.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Allowances {
-    /// The bytes, for users who have an account.
+    /// The bytes, for users who have an account. If they are too many, it has those with the least.
     pub by_user: Vec<(Arc<str>, u64)>,
+    /// The bytes for any other user.
+    pub others_bytes: u64,
+    /// The default quota of a user who stores nothing, or zero if no node has joined.
+    pub default_quota_bytes: u64,
     /// How many recounts have ended.
     pub recounts: u64,
 }
@@ -206,8 +212,7 @@ impl Statement {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StorageAccounts {
-    #[serde(deserialize_with = "kiln_types::decode_map")]
-    by_user: OrdMap<Arc<str>, StorageAccount>,
+    by_user: AccountTable,
     /// All nodes' disk budgets together.
     disk_bytes: u64,
     node_count: u64,
@@ -310,6 +315,10 @@ enum Extent {
     Admitted,
     /// That, and all that is loose.
     Written,
+}
+
+impl Extent {
+    const ALL: [Self; 3] = [Self::Settled, Self::Admitted, Self::Written];
 }
 
 /// What accounts have on the disks, by how many copies it has.
@@ -543,17 +552,17 @@ impl StorageAccounts {
         match command {
             AccountCommand::Admit(request) => return self.admit(&request, clock_ms),
             AccountCommand::Borrow { user, size_bytes } => {
-                self.by_user.entry(user).or_default().borrowed.note(size_bytes);
+                self.by_user.update(user, |it| it.borrowed.note(size_bytes));
             }
             AccountCommand::BeginRecount { is_periodic } => return self.begin_recount(is_periodic),
             AccountCommand::EndRecount { round, figures } => self.end_recount(round, figures),
             AccountCommand::SetQuota { user, quota_bytes, .. } => {
                 self.lifted.extend(quota_bytes.is_none().then(|| user.clone()));
-                self.by_user.entry(user).or_default().quota_bytes = quota_bytes;
+                self.by_user.update(user, |it| it.quota_bytes = quota_bytes);
             }
             AccountCommand::RestoreQuota { user, .. } if self.was_quota_set(&user) => {}
             AccountCommand::RestoreQuota { user, quota_bytes } => {
-                self.by_user.entry(user).or_default().quota_bytes = Some(quota_bytes);
+                self.by_user.update(user, |it| it.quota_bytes = Some(quota_bytes));
             }
         }
         Reply::Done
@@ -583,15 +592,28 @@ impl StorageAccounts {
         let statement = |user: &Arc<str>| totals.limit(user, Extent::Settled, 0).statement;
         match user {
             Some(user) => vec![statement(&user)],
-            None => self.by_user.keys().map(statement).collect(),
+            None => self.by_user.users().map(statement).collect(),
         }
     }
 
     pub(crate) fn allowances(&self) -> Allowances {
         let (totals, nothing) = (self.totals(), Admitted::default());
         let allowance = |user: &Arc<str>| (user.clone(), totals.allowance_bytes(user, &nothing));
-        let by_user = self.by_user.keys().take(MAX_ALLOWANCES).map(allowance).collect();
-        Allowances { by_user, recounts: self.recounts }
+        let mut by_user = Vec::from_iter(self.by_user.users().map(allowance));
+        by_user.sort_by_key(|&(_, size_bytes)| size_bytes);
+        let unlisted_bytes = by_user.get(MAX_ALLOWANCES).map_or(u64::MAX, |it| it.1);
+        by_user.truncate(MAX_ALLOWANCES);
+        if self.disk_bytes == 0 {
+            return Allowances { by_user, recounts: self.recounts, ..Allowances::default() };
+        }
+        // No user has an empty name.
+        let newcomer = Arc::from("");
+        Allowances {
+            by_user,
+            others_bytes: totals.allowance_bytes(&newcomer, &nothing).min(unlisted_bytes),
+            default_quota_bytes: totals.limit(&newcomer, Extent::Settled, 0).statement.quota_bytes,
+            recounts: self.recounts,
+        }
     }
 
     pub(crate) fn is_recount_wanted(&self) -> bool {
@@ -599,14 +621,7 @@ impl StorageAccounts {
     }
 
     fn totals(&self) -> Totals<'_> {
-        let sum = |extent| {
-            let each = self.by_user.values().map(|account| account.stored(extent));
-            each.fold(Stored::default(), |sum, it| sum.combined(it, u64::saturating_add))
-        };
-        Totals {
-            accounts: self,
-            stored: [Extent::Settled, Extent::Admitted, Extent::Written].map(sum),
-        }
+        Totals { accounts: self, stored: Extent::ALL.map(|extent| self.by_user.stored(extent)) }
     }
 
     /// The room that `others` leave if all that they keep gets three copies. Much never does, so this is at
@@ -662,13 +677,13 @@ impl StorageAccounts {
             }
         }
         let allowance_bytes = totals.allowance_bytes(&request.user, &cost);
-        self.by_user.entry(request.user.clone()).or_default().admit(cost);
+        self.by_user.update(request.user.clone(), |it| it.admit(cost));
         Reply::Admitted { allowance_bytes, recounts: self.recounts }
     }
 
     fn begin_recount(&mut self, is_periodic: bool) -> Reply {
         (self.rounds, self.is_recount_wanted) = (self.rounds + 1, false);
-        self.update_all(|_, account| {
+        self.by_user.update_all(|_, account| {
             account.being_counted.add(std::mem::take(&mut account.admitted));
             if is_periodic {
                 account.borrowed.begin_period();
@@ -682,19 +697,11 @@ impl StorageAccounts {
             return;
         }
         let (figures, none) = (BTreeMap::from_iter(figures), Recounted::default());
-        figures.keys().for_each(|user| _ = self.by_user.entry(user.clone()).or_default());
-        self.update_all(|user, account| account.end_recount(figures.get(user).unwrap_or(&none)));
+        figures.keys().for_each(|user| self.by_user.update(user.clone(), |_| {}));
+        self.by_user
+            .update_all(|user, account| account.end_recount(figures.get(user).unwrap_or(&none)));
         // No round has this number, so a repeat of this command counts for nothing.
         (self.recounts, self.rounds) = (self.recounts + 1, self.rounds + 1);
-    }
-
-    /// Changes every account, and drops those that are left empty.
-    fn update_all(&mut self, change: impl Fn(&str, &mut StorageAccount)) {
-        let update = |(user, mut account): (Arc<str>, StorageAccount)| {
-            change(&user, &mut account);
-            (!account.is_empty()).then_some((user, account))
-        };
-        self.by_user = std::mem::take(&mut self.by_user).into_iter().filter_map(update).collect();
     }
 }
 

@@ -11,13 +11,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Leaders, NoLeader, RosterEntry};
 
-/// Asks shard 0 for the pages of its roster that differ from the caller's.
+/// Asks a shard for the pages of its roster that differ from the caller's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMembers {
+    /// Shard 0 has the cluster's roster, and the others have nearly the same.
+    pub shard: ShardId,
     /// The digest of each page that the caller has. An empty page's is zero.
     pub digests: Vec<u64>,
 }
-shard_call!(GetMembers, "shard.members", Anyone, Vec<(u8, MemberPage)>, |_, _| ShardId(0));
+shard_call!(GetMembers, "shard.members", Anyone, Vec<(u8, MemberPage)>, |this, _| this.shard);
 
 /// The nodes whose ids begin with one byte, in order. Their `running` and `problems` are left empty.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -41,10 +43,15 @@ impl MemberPage {
 impl Leaders {
     /// Every node on shard 0's roster, as it is now, with neither its count of attempts nor its problems.
     pub async fn members(&self) -> Result<Vec<RosterEntry>, NoLeader> {
+        self.members_of(ShardId(0)).await
+    }
+
+    /// The same, from the roster of `shard`.
+    pub async fn members_of(&self, shard: ShardId) -> Result<Vec<RosterEntry>, NoLeader> {
         let mut pages = self.member_pages.lock().clone();
         let digests = pages.iter().map(|page| page.digest).collect();
         pages.resize(MemberPage::COUNT, Arc::default());
-        for (number, page) in self.call(&GetMembers { digests }).await? {
+        for (number, page) in self.call(&GetMembers { shard, digests }).await? {
             pages[usize::from(number)] = page.into();
         }
         let members = pages.iter().flat_map(|page| &page.nodes).cloned().collect();

@@ -102,7 +102,7 @@ impl Scheduler {
             return;
         }
         let (key, shard_count) = (task.spec.reuse_key(), self.adoption.shard_count);
-        if ShardId::of(&key.0, shard_count) != self.adoption.shard {
+        if ShardId::beyond_first(&key.0, shard_count) != self.adoption.shard {
             return;
         }
         if task.attempts > 0 {

@@ -118,7 +118,7 @@ impl Shards for MadeUpShards {
         })
     }
 
-    async fn roster(&self) -> Result<Vec<RosterEntry>, StoreError> {
+    async fn roster(&self, _shard: ShardId) -> Result<Vec<RosterEntry>, StoreError> {
         Ok(Vec::new())
     }
 

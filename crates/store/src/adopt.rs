@@ -106,8 +106,10 @@ impl StoreNode {
         packs: &[PackId],
     ) -> Result<(), VerifyError> {
         let (catalog, mut thin) = (&self.cluster.catalog, BTreeSet::from_iter(packs.to_vec()));
-        let (listed, up, roster) =
-            futures::try_join!(catalog.inspect(packs), catalog.sources(), catalog.roster())?;
+        let (listed, mut roster) =
+            futures::try_join!(catalog.inspect(packs), self.prompt_roster())?;
+        let up = Vec::from_iter(roster.iter().filter(|it| it.is_up()).map(|it| it.info.clone()));
+        roster.retain(|it| !it.draining);
         let known = roster.iter().map(|it| &it.info).chain(&up);
         let sites = BTreeMap::from_iter(known.map(|it| (it.node.id, it.site())));
         let (keepers, live_nodes) = (keepers_in(&roster), confirming_nodes(&roster));
@@ -146,7 +148,8 @@ impl StoreNode {
         roots: Vec<Link>,
         deadline: Instant,
     ) -> Result<HashSet<Link>> {
-        let roster = within(CATALOG_WAIT, self.cluster.catalog.roster()).await?;
+        let mut roster = within(CATALOG_WAIT, self.prompt_roster()).await?;
+        roster.retain(|it| !it.draining);
         let (up, live_nodes, packs) = (
             keepers_in(&roster),
             confirming_nodes(&roster),

@@ -18,6 +18,7 @@ mod disk_space;
 mod draining;
 mod earlier;
 mod epochs;
+mod first_shard;
 mod found;
 mod inventory;
 mod leading;
@@ -88,7 +89,7 @@ struct StoreNode {
     me: NodeInfo,
     copies: u8,
     /// The prefix of the id of every pack that this node writes, so that its reports all go to one
-    /// shard.
+    /// shard. That is not shard 0, if there is another.
     id_start: [u8; 4],
     partners: watch::Receiver<kiln_types::Partners>,
     is_closed: AtomicBool,
@@ -107,6 +108,7 @@ struct StoreNode {
     unarchiving: Semaphore,
     allowances: quota::NodeAllowances,
     default_quotas: quota::DefaultQuotas,
+    first_shard: first_shard::FirstShard,
     proxy_cache: LazyLock<proxy::ProxyCache>,
     /// An express reader is referred only to another, since it may have to wait for that one's fetch.
     spread: PerClass<spread::Spread>,
@@ -143,7 +145,7 @@ impl Store {
         let node = Arc::new(StoreNode {
             me,
             copies: copies.max(1),
-            id_start: rand::random(),
+            id_start: first_shard::draw_id_start(cluster.catalog.shards().count() as u16),
             partners,
             inventory: inventory::Inventory::new(cluster.catalog.shards().count()),
             is_closed: AtomicBool::new(false),
@@ -160,6 +162,7 @@ impl Store {
             unarchiving: Semaphore::new(archiving::UNARCHIVES_AT_ONCE),
             allowances: quota::NodeAllowances::default(),
             default_quotas: quota::DefaultQuotas::default(),
+            first_shard: first_shard::FirstShard::default(),
             location_hints: location_hints::LocationHints::default(),
             waiting_writes: waiting::WaitingWrites::default(),
             full_disk_retry: disk_space::RetryTurn::default(),

@@ -2,7 +2,8 @@
 //!
 //! Shard 0 keeps the accounts and decides. So that small results need no round trip, and an outage
 //! holds up only those who write much, each node may admit its *allowance* for a user without asking.
-//! That is never reported, since the next recount finds whatever came of it.
+//! That is never reported, since the next recount finds whatever came of it. A user who has no account
+//! yet has an allowance too, so a job's first write on a node does not wait for shard 0.
 
 use std::{
     collections::HashMap,
@@ -36,8 +37,10 @@ const RECOUNTS_TO_INCLUDE: u64 = 2;
 const PERIODS_TO_COLLECT: u64 = 6;
 /// A user's jobs are accepted under a default quota that was read at most this long ago.
 const DEFAULT_QUOTA_LASTS: Duration = Duration::from_secs(1);
-/// If shard 0 takes longer to answer, they are accepted under the last that was read.
-const DEFAULT_QUOTA_WAIT: Duration = Duration::from_millis(250);
+/// A node's first reads of the allowances are this many times closer together than its later ones,
+/// since the farm may still be starting. Each gap is [`GAP_GROWTH`] times the last.
+const FIRST_READS_PER_PERIOD: u32 = 64;
+const GAP_GROWTH: u32 = 4;
 
 const ANSWER: &str = "shard 0 to check its user's storage quota";
 const ROOM: &str = "its user's storage quota to be recounted, or their garbage to be collected";
@@ -62,13 +65,22 @@ pub(super) struct DefaultQuotas(Mutex<HashMap<Arc<str>, (Instant, QuotaRead)>>);
 
 type QuotaRead = Shared<BoxFuture<'static, u64>>;
 
-/// The allowances of the users who have an account.
 #[derive(Default)]
-pub(super) struct NodeAllowances(Mutex<HashMap<Arc<str>, Allowance>>);
+pub(super) struct NodeAllowances(Mutex<AllowanceTable>);
+
+#[derive(Default)]
+struct AllowanceTable {
+    /// The users whom shard 0 has listed, or who have written here lately.
+    by_user: HashMap<Arc<str>, Allowance>,
+    /// See [`Allowances`].
+    others_bytes: u64,
+    default_quota_bytes: u64,
+}
 
 #[derive(Default)]
 struct Allowance {
-    size_bytes: u64,
+    /// `None` if shard 0 has said nothing of this user in particular.
+    size_bytes: Option<u64>,
     /// What has been admitted out of it since `seen_recounts` had ended.
     spent_bytes: u64,
     /// What was admitted before that, and may be in no recount yet.
@@ -78,16 +90,17 @@ struct Allowance {
 
 impl Allowance {
     /// Returns false, and takes nothing, if there is not enough left.
-    fn take(&mut self, size_bytes: u64) -> bool {
+    fn take(&mut self, size_bytes: u64, others_bytes: u64) -> bool {
         let spent_bytes = self.spent_bytes.saturating_add(size_bytes);
-        let fits = spent_bytes.saturating_add(self.earlier_bytes) <= self.size_bytes;
+        let fits = spent_bytes.saturating_add(self.earlier_bytes)
+            <= self.size_bytes.unwrap_or(others_bytes);
         if fits {
             self.spent_bytes = spent_bytes;
         }
         fits
     }
 
-    fn renew(&mut self, size_bytes: u64, recounts: u64) {
+    fn renew(&mut self, size_bytes: Option<u64>, recounts: u64) {
         self.size_bytes = size_bytes;
         if recounts.abs_diff(self.seen_recounts) >= RECOUNTS_TO_INCLUDE {
             self.earlier_bytes = std::mem::take(&mut self.spent_bytes);
@@ -97,43 +110,57 @@ impl Allowance {
 }
 
 impl NodeAllowances {
-    /// An upload needs shard 0's roster anyway, and only shard 0 can match up its copies.
     fn take(&self, request: &Admission) -> bool {
-        !matches!(request.purpose, Purpose::Upload(_))
-            && self.0.lock().get_mut(&request.user).is_some_and(|it| it.take(request.size_bytes))
+        // An upload needs shard 0's roster anyway, and only shard 0 can match up its copies.
+        if matches!(request.purpose, Purpose::Upload(_)) {
+            return false;
+        }
+        let table = &mut *self.0.lock();
+        // An operator may have given a new user a small quota since the table was read. The job knows.
+        let others_bytes = if request.accepted_quota_bytes > 0 { table.others_bytes } else { 0 };
+        let allowance = table.by_user.entry(request.user.clone()).or_default();
+        allowance.take(request.size_bytes, others_bytes)
     }
 
     fn learn(&self, user: &Arc<str>, reply: &Reply) {
-        let mut all = self.0.lock();
-        let allowance = all.entry(user.clone()).or_default();
+        let mut table = self.0.lock();
+        let allowance = table.by_user.entry(user.clone()).or_default();
         match *reply {
             Reply::Admitted { allowance_bytes, recounts } => {
-                allowance.renew(allowance_bytes, recounts)
+                allowance.renew(Some(allowance_bytes), recounts)
             }
-            _ => allowance.size_bytes = 0,
+            _ => allowance.size_bytes = Some(0),
         }
     }
 
-    fn renew_all(&self, Allowances { by_user, recounts }: Allowances) {
-        let (by_user, mut all) = (HashMap::<_, _>::from_iter(by_user), self.0.lock());
-        by_user.keys().for_each(|user| _ = all.entry(user.clone()).or_default());
-        all.retain(|user, it| {
-            it.renew(by_user.get(user).copied().unwrap_or(0), recounts);
-            [it.size_bytes, it.spent_bytes, it.earlier_bytes] != [0; 3]
+    fn renew_all(&self, read: Allowances) {
+        let Allowances { by_user, others_bytes, default_quota_bytes, recounts } = read;
+        let (listed, mut table) = (HashMap::<_, _>::from_iter(by_user), self.0.lock());
+        (table.others_bytes, table.default_quota_bytes) = (others_bytes, default_quota_bytes);
+        listed.keys().for_each(|user| _ = table.by_user.entry(user.clone()).or_default());
+        table.by_user.retain(|user, it| {
+            it.renew(listed.get(user).copied(), recounts);
+            it.size_bytes.is_some() || [it.spent_bytes, it.earlier_bytes] != [0; 2]
         });
+    }
+
+    /// No default quota was less than this at the last read. It is ignored for a user who has another.
+    fn least_default_quota_bytes(&self) -> u64 {
+        self.0.lock().default_quota_bytes
     }
 }
 
 impl Store {
     /// The user's quota if it is the default, and otherwise zero. A job that is accepted now is held
-    /// to no less than that, whatever other users go on to store.
+    /// to no less than that, whatever other users go on to store. If shard 0 is late, this is the
+    /// last figure that it gave.
     pub async fn default_quota_bytes(&self, user: &Arc<str>) -> u64 {
         let read = {
             let mut reads = self.node.default_quotas.0.lock();
             match reads.get(user).cloned() {
                 Some((began, read)) if began.elapsed() < DEFAULT_QUOTA_LASTS => read,
                 last => {
-                    let last_bytes = last.and_then(|it| it.1.now_or_never()).unwrap_or(0);
+                    let last_bytes = last.and_then(|it| it.1.now_or_never());
                     let read = self.node.read_default_quota(user.clone(), last_bytes);
                     reads.insert(user.clone(), (Instant::now(), read.clone()));
                     read
@@ -158,13 +185,14 @@ impl StoreNode {
         }
     }
 
-    fn read_default_quota(&self, user: Arc<str>, last_bytes: u64) -> QuotaRead {
+    fn read_default_quota(&self, user: Arc<str>, last_bytes: Option<u64>) -> QuotaRead {
         let cluster = self.cluster.clone();
-        let read = self.cluster.runtime().spawn(async move {
-            let statement = timeout(DEFAULT_QUOTA_WAIT, cluster.catalog.statement(&user)).await;
-            statement.ok()?.ok().map(|it| if it.is_default { it.quota_bytes } else { 0 })
+        let read = self.first_shard.ask(self.cluster.runtime(), async move {
+            let statement = cluster.catalog.statement(&user).await?;
+            Ok(if statement.is_default { statement.quota_bytes } else { 0 })
         });
-        read.map(move |it| it.ok().flatten().unwrap_or(last_bytes)).boxed().shared()
+        let last_bytes = last_bytes.unwrap_or_else(|| self.allowances.least_default_quota_bytes());
+        read.map(move |it| it.unwrap_or(last_bytes)).boxed().shared()
     }
 
     /// Returns once the user has room for `size_bytes`, or fails if they keep too much for that.
@@ -292,15 +320,43 @@ impl StoreNode {
     /// Reads every user's allowance once a period.
     pub(super) async fn refresh_allowances(self: Arc<Self>) {
         let period = self.cluster.tuning.hold();
-        // Nodes that start together must not all ask at once.
-        sleep((period / 8).mul_f64(rand::random())).await;
+        let mut gap = period / FIRST_READS_PER_PERIOD;
+        // Nodes that start together must not all ask at once, now or later.
+        let spread = 0.5 + rand::random::<f64>() / 2.0;
+        sleep(gap.mul_f64(rand::random())).await;
         loop {
             let asked = Instant::now();
             // A failure is not a problem of its own: it shows once a write has to wait.
             if let Ok(allowances) = self.cluster.catalog.allowances().await {
                 self.allowances.renew_all(allowances);
             }
-            sleep_until(asked + period).await;
+            gap = period.min(gap * GAP_GROWTH);
+            sleep_until(asked + if gap < period { gap.mul_f64(spread) } else { period }).await;
         }
     }
+}
+
+#[test]
+fn a_new_user_spends_the_common_allowance_once_and_only_under_a_default_quota() {
+    let allowances = NodeAllowances::default();
+    let take = |user: &str, size_bytes, accepted_quota_bytes| {
+        let (user, purpose) = (user.into(), Purpose::Keep);
+        let request = Admission {
+            id: 0,
+            user,
+            purpose,
+            size_bytes,
+            accepted_quota_bytes,
+            awaited_recounts: 0,
+        };
+        allowances.take(&request)
+    };
+    let read = || Allowances { others_bytes: 100, ..Allowances::default() };
+    allowances.renew_all(read());
+    assert!(!take("bob", 1, 0));
+    assert!(take("ada", 60, 400) && !take("ada", 60, 400));
+    allowances.renew_all(read());
+    assert!(!take("ada", 60, 400));
+    allowances.renew_all(Allowances { by_user: vec![("ada".into(), 70)], ..read() });
+    assert!(!take("ada", 20, 400) && take("ada", 10, 400));
 }

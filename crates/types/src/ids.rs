@@ -190,6 +190,15 @@ impl ShardId {
         Self((mixed % u32::from(shard_count.max(1))) as u16)
     }
 
+    /// Like [`Self::of`], but it is shard 0 only if there is no other. Use it for what other shards'
+    /// tasks wait for, since shard 0 has the whole cluster's work besides its own jobs.
+    pub fn beyond_first(key: &[u8], shard_count: u16) -> Self {
+        match shard_count {
+            0 | 1 => Self(0),
+            _ => Self(1 + Self::of(key, shard_count - 1).0),
+        }
+    }
+
     /// Every shard of a cluster that has `shard_count`.
     pub fn all(shard_count: u16) -> impl Iterator<Item = Self> {
         (0..shard_count).map(Self)

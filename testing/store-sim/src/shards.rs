@@ -244,7 +244,7 @@ impl Shards for Link {
         Ok(if self.user.is_some() { answer.redacted() } else { answer })
     }
 
-    async fn roster(&self) -> Result<Vec<RosterEntry>, StoreError> {
+    async fn roster(&self, _shard: ShardId) -> Result<Vec<RosterEntry>, StoreError> {
         self.call(ShardId(0), |state| state.roster.clone()).await
     }
 

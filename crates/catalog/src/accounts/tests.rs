@@ -203,6 +203,40 @@ fn all_nodes_allowances_are_a_quarter_of_the_room() {
 }
 
 #[test]
+fn a_user_without_an_account_has_the_allowance_of_an_empty_one() {
+    assert_eq!(StorageAccounts::default().allowances().others_bytes, 0);
+    let mut accounts = accounts();
+    recount(&mut accounts, &[("ada", pinned(200))]);
+    let Allowances { others_bytes, default_quota_bytes, .. } = accounts.allowances();
+    assert_eq!((default_quota_bytes, others_bytes), (400, 400 / 4 / 3));
+}
+
+#[test]
+fn no_user_who_is_left_off_the_list_of_allowances_gets_more_than_their_own() {
+    let mut accounts = accounts();
+    for number in 0..MAX_ALLOWANCES + 2 {
+        let (user, quota_bytes) = (format!("u{number:05}").into(), 24 - 12 * (number as u64 % 2));
+        accounts.apply(AccountCommand::RestoreQuota { user, quota_bytes }, 0);
+    }
+    let Allowances { by_user, others_bytes, .. } = accounts.allowances();
+    assert_eq!(by_user.iter().filter(|it| it.1 == 1).count(), MAX_ALLOWANCES / 2 + 1);
+    assert_eq!((by_user.len(), others_bytes), (MAX_ALLOWANCES, 2));
+}
+
+/// If each admission summed all the accounts, this would take hours.
+#[test]
+fn admitting_a_hundred_thousand_users_keeps_the_sums_that_a_snapshot_gives() {
+    let mut accounts = StorageAccounts::default();
+    accounts.set_disks([1 << 40; 3].into_iter());
+    for number in 0..100_000 {
+        assert_eq!(keep(&mut accounts, &format!("u{}", number % 90_000), number + 1), Admitted);
+    }
+    let restored = postcard::from_bytes(&postcard::to_stdvec(&accounts).unwrap()).unwrap();
+    assert!(accounts == restored);
+    assert_eq!(accounts.by_user.stored(Extent::Admitted).lasting_bytes, 100_000 * 100_001 / 2);
+}
+
+#[test]
 fn a_recount_replaces_only_what_was_admitted_before_it_began() {
     let mut accounts = accounts();
     assert_eq!(keep(&mut accounts, "ada", 300), Admitted);

@@ -12,7 +12,6 @@ use kiln_client::{Client, JoinToken, PoolStatus, addresses_of};
 use kiln_net::{Credential, Identity, Principal, Role, pool_of, pool_prefix};
 use kiln_node::NodeConfig;
 use kiln_protocol::pools::{MAX_POOL_JOINS, PoolTokenUse};
-use kiln_store::Shards;
 use kiln_types::{NATIVE_LABEL, PoolShape};
 use serde_json::json;
 
@@ -118,7 +117,7 @@ pub fn ensure_node_name(name: &str) -> Result<()> {
 /// since a node that it has forgotten may return. `done` says what became of the name.
 pub async fn ensure_has_joined(client: &Client, name: &str, done: &str) -> Result<()> {
     let is_known = pool_of(name).is_none()
-        || client.leaders().roster().await?.iter().any(|it| it.info.name == name)
+        || client.leaders().members().await?.iter().any(|it| it.info.name == name)
         || client.has_audited_join(name).await?;
     ensure!(
         is_known,

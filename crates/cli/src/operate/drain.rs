@@ -15,7 +15,6 @@ use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use kiln_client::{Client, DrainStep, NodeEntry, NodeStatus, resolve};
 use kiln_net::Principal;
-use kiln_store::Shards;
 use kiln_types::{Durability, FarmNode, LayoutFlaw, NodeId, ShardId};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -220,7 +219,7 @@ impl<'a> DrainOperation<'a> {
     async fn check_health(&self) -> Result<HealthReport> {
         loop {
             let report = HealthReport::take(&self.client, self.max_wait).await?;
-            let roster = self.client.leaders().roster().await.unwrap_or_default();
+            let roster = self.client.leaders().members().await.unwrap_or_default();
             let is_between_sessions = |node: &NodeStatus| {
                 !node.up
                     && self.names.contains(&node.name)

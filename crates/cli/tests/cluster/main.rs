@@ -9,6 +9,7 @@ mod configuration;
 mod crashes;
 mod earlier_runs;
 mod embedded;
+mod first_shard;
 mod folders;
 mod full_disks;
 mod guests;

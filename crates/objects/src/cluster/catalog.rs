@@ -222,7 +222,12 @@ impl CatalogClient {
     /// Every node that may have copies, even those that are down or draining. The store learns of
     /// nodes only here and as partners, so it neither chooses nor counts a transient one.
     pub async fn full_roster(&self) -> Result<Vec<RosterEntry>> {
-        let mut roster = self.retry(|| self.shards.roster()).await?;
+        self.full_roster_of(ShardId(0)).await
+    }
+
+    /// The same, as the leader of `shard` sees it.
+    pub async fn full_roster_of(&self, shard: ShardId) -> Result<Vec<RosterEntry>> {
+        let mut roster = self.retry(|| self.shards.roster(shard)).await?;
         roster.retain(|it| !it.info.is_transient);
         Ok(roster)
     }

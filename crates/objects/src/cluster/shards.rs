@@ -22,8 +22,8 @@ pub trait Shards: Send + Sync + 'static {
     /// Asks a shard's catalog. The answer reflects every command committed before the call.
     async fn read(&self, shard: ShardId, query: Query) -> Result<Answer>;
 
-    /// Every node, as shard 0's leader sees it.
-    async fn roster(&self) -> Result<Vec<RosterEntry>>;
+    /// Every node, as the leader of `shard` sees it.
+    async fn roster(&self, shard: ShardId) -> Result<Vec<RosterEntry>>;
 
     /// One page of the objects that a shard's jobs refer to.
     async fn live_objects(&self, call: LiveObjects) -> Result<LiveObjectsPage>;
@@ -56,8 +56,8 @@ impl Shards for Leaders {
         self.call(&CatalogRead { shard, query }).await.map_err(|it| explain(self, it))
     }
 
-    async fn roster(&self) -> Result<Vec<RosterEntry>> {
-        self.members().await.map_err(|it| explain(self, it))
+    async fn roster(&self, shard: ShardId) -> Result<Vec<RosterEntry>> {
+        self.members_of(shard).await.map_err(|it| explain(self, it))
     }
 
     async fn live_objects(&self, call: LiveObjects) -> Result<LiveObjectsPage> {

@@ -131,7 +131,8 @@ async fn claim(
     batchers: &ClaimBatchers,
     claims: Vec<KeyClaim>,
 ) -> BTreeMap<TaskId, Result<TaskId, Stalled>> {
-    let by_shard = group(claims, |claim| ShardId::of(&claim.key.0, leaders.shard_count()));
+    let by_shard =
+        group(claims, |claim| ShardId::beyond_first(&claim.key.0, leaders.shard_count()));
     let calls = by_shard.into_iter().map(async |(shard, claims)| {
         let tasks = Vec::from_iter(claims.iter().map(|claim| claim.task));
         let owners = match batchers.claim(leaders, shard, claims).await {

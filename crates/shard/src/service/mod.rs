@@ -117,7 +117,7 @@ impl LocalShards {
             let roster = inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await?;
             Ok(if peer.role == Role::User { roster.redacted() } else { roster })
         });
-        self.route(router, |inbox, _, GetMembers { digests }| async move {
+        self.route(router, |inbox, _, GetMembers { digests, .. }| async move {
             inbox.ask_confirmed(move |leader, state| leader.changed_pages(state, &digests)).await
         });
     }

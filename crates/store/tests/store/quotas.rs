@@ -16,7 +16,10 @@ use crate::rig::*;
 
 /// A cluster of one node, whose allowance for ada is a quarter of her 2 MiB.
 async fn cut_off_node() -> Rig {
-    let rig = Rig::new(1, COLLECTING);
+    cut_off(Rig::new(1, COLLECTING)).await
+}
+
+async fn cut_off(rig: Rig) -> Rig {
     rig.client().set_quota("ada", Some(2 * MIB as u64)).await.unwrap();
     // The second read begins only once the node has taken in the answer to the first.
     let reads = || rig.ledger.allowance_reads.load(Relaxed);
@@ -72,6 +75,39 @@ async fn a_write_past_the_quota_waits_out_a_cut_and_is_then_refused() {
     let (_, write) = waiting_write(&rig, "ada", 3 * MIB).await;
     rig.ledger.accounts_are_cut_off.send_replace(false);
     assert!(matches!(write.await.unwrap(), Err(StoreError::OverQuota(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_is_accepted_for_a_new_user_during_a_cut_has_an_allowance() {
+    let rig = Rig::new(1, COLLECTING);
+    rig.ledger.catalogs[0].lock().set_disks([1 << 30].into_iter());
+    let rig = cut_off(rig).await;
+    let accepted_quota_bytes = rig.store(0).default_quota_bytes(&"newcomer".into()).await;
+    assert!(accepted_quota_bytes > 0);
+    // Shard 0 has now been late, so the next job does not wait for it at all.
+    let next = rig.store(0).default_quota_bytes(&"another".into()).now_or_never();
+    assert_eq!(next, Some(accepted_quota_bytes));
+
+    let (attempt, scratch) = attempt_of(&rig, "newcomer");
+    scratch.set_terms(WriteTerms { accepted_quota_bytes, ..WriteTerms::default() });
+    let written = tokio::spawn(store(scratch, 100_000));
+    let has_ended = async || {
+        assert!(!rig.store(0).has_waiting_writes(attempt), "the write waits");
+        written.is_finished()
+    };
+    eventually("the write ends", has_ended).await;
+    written.await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_is_reused_while_shard_0_does_not_give_its_roster() {
+    let rig = Rig::new(3, QUICK);
+    let (_, scratch) = attempt_of(&rig, "ada");
+    let written = write(&scratch, &data(1, 100_000)).await;
+    let (result, _) = scratch.persist(&[written], Durability::Output).await.unwrap();
+    rig.ledger.first_roster_hangs.store(true, Relaxed);
+    let is_adopted = async || rig.store(1).adopt("ada", &result).await[0].is_some();
+    eventually("it is adopted", is_adopted).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -60,6 +60,8 @@ pub struct Ledger {
     pub denies_all: AtomicBool,
     /// While this is set, no call about users' accounts is answered.
     pub accounts_are_cut_off: watch::Sender<bool>,
+    /// While this is set, shard 0 does not give its roster.
+    pub first_roster_hangs: AtomicBool,
     /// How often nodes have read all users' allowances.
     pub allowance_reads: AtomicUsize,
     pub live: Mutex<Vec<Object>>,
@@ -187,7 +189,10 @@ impl Shards for Ledger {
         self.deliver(query, answer).await
     }
 
-    async fn roster(&self) -> Result<Vec<RosterEntry>, StoreError> {
+    async fn roster(&self, shard: ShardId) -> Result<Vec<RosterEntry>, StoreError> {
+        if shard == ShardId(0) && self.first_roster_hangs.load(Relaxed) {
+            std::future::pending::<()>().await;
+        }
         Ok(self.roster.lock().clone())
     }
 
@@ -241,8 +246,8 @@ impl Shards for AsUser {
         }
     }
 
-    async fn roster(&self) -> Result<Vec<RosterEntry>, StoreError> {
-        self.0.roster().await
+    async fn roster(&self, shard: ShardId) -> Result<Vec<RosterEntry>, StoreError> {
+        self.0.roster(shard).await
     }
 
     async fn generation(&self, shard: ShardId) -> Result<u64, StoreError> {

@@ -69,7 +69,7 @@ async fn ask_catalog(client: &Client, query: &Query) -> Vec<u8> {
 
 /// Its nodes hold nothing, so by this list every pack is short of copies.
 async fn unknown_live_nodes(client: &Client) -> LiveNodes {
-    let roster = kiln_store::Shards::roster(client.leaders()).await.unwrap();
+    let roster = client.leaders().members().await.unwrap();
     let mut nodes = Vec::from_iter(roster.into_iter().filter(|it| it.is_up()).map(|it| it.info));
     nodes.iter_mut().for_each(|info| info.node.id = NodeId(rand::random()));
     LiveNodes::of(&nodes)
