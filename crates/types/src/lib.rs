@@ -8,6 +8,7 @@ mod hint;
 mod ids;
 mod job_options;
 mod keepers;
+mod leading;
 mod manifest;
 mod maps;
 mod nans;
@@ -36,6 +37,7 @@ pub use ids::{
 };
 pub use job_options::{JobOptions, JobOptionsError, Priority};
 pub use keepers::{PartnerRing, Partners};
+pub use leading::{Leading, moves_to_even_out};
 pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, OldTimers, Param};
 pub use maps::decode_map;
 pub use nans::Nans;

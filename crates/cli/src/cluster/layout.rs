@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kiln_node::NodeConfig;
-use kiln_types::{DomainKind, FarmNode, Site};
+use kiln_types::{DomainKind, FarmNode, Leading, Site, moves_to_even_out};
 
 /// A shard of four replicas can restart while one is missing, and a shard of three cannot. But two
 /// replicas in one rack are lost together, so the fourth needs a rack of its own, or a machine if
@@ -93,7 +93,22 @@ pub fn replicas(sites: &[Site], shards: u16, replica_count: u8) -> Vec<Vec<usize
         }
         chosen
     };
-    (0..shards).map(&mut choose_replicas).collect()
+    let mut replicas = Vec::from_iter((0..shards).map(&mut choose_replicas));
+    spread_leaders(sites, &mut replicas);
+    replicas
+}
+
+/// Changes which replica of each shard comes first, until the machines lead as evenly as they can.
+fn spread_leaders(sites: &[Site], replicas: &mut [Vec<usize>]) {
+    let leading = |nodes: &Vec<usize>| {
+        let replicas = Vec::from_iter(nodes.iter().map(|&node| sites[node].machine));
+        Some(Leading { leader: replicas.first()?, replicas })
+    };
+    while let Some(&(shard, machine)) =
+        moves_to_even_out(&Vec::from_iter(replicas.iter().map_while(leading))).first()
+    {
+        replicas[shard].sort_by_key(|&node| sites[node].machine != machine);
+    }
 }
 
 #[cfg(test)]
@@ -139,6 +154,26 @@ mod tests {
         let sites = on(["a", "a", "b", "b", "c", "c", "d", "d"]);
         let [first, second] = [0, 1].map(|shard| sites[replicas(&sites, 2, 4)[shard][0]].machine);
         assert_ne!(first, second);
+    }
+
+    #[test]
+    fn eight_machines_each_lead_one_of_eight_shards() {
+        let machines = ["a", "b", "c", "d", "e", "f", "g", "h"];
+        for (nodes_each, rack_count) in
+            [1, 2, 3, 4].into_iter().flat_map(|it| [0, 3, 4, 5, 8].map(|racks| (it, racks)))
+        {
+            let site = |index: usize| {
+                Site::new((rack_count > 0).then(|| machines[index % rack_count]), machines[index])
+            };
+            let sites = Vec::from_iter((0..8 * nodes_each).map(|node| site(node / nodes_each)));
+            let replicas = replicas(&sites, 8, default_replicas(&sites));
+            let leaders = BTreeSet::from_iter(replicas.iter().map(|it| sites[it[0]].machine));
+            assert_eq!(
+                leaders.len(),
+                8,
+                "{nodes_each} nodes each, {rack_count} racks: {replicas:?}"
+            );
+        }
     }
 
     #[test]
