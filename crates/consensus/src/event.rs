@@ -5,7 +5,7 @@ use kiln_types::ShardId;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{LazyBytes, Leadership};
+use crate::{LazyBytes, Leadership, ReplicaControl};
 
 /// What a log can hold. It is stored as postcard, so its encoding is part of the disk format.
 pub trait LogCommand: Serialize + DeserializeOwned + Send + 'static {}
@@ -19,6 +19,8 @@ pub struct Replica<C> {
     /// This must be read promptly. It closes if the replica is removed or its disk fails. If the
     /// replica starts again, it does so as a new [`Replica`].
     pub events: mpsc::Receiver<ReplicaEvent<C>>,
+    /// Works even while `events` is not being read.
+    pub control: ReplicaControl,
 }
 
 /// The next thing for a replica's state machine to do.

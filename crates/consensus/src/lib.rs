@@ -34,6 +34,9 @@ pub use operator::{
     FORCE_RECOVER_METHOD, HARMLESS_METHODS, OperatorError, bootstrap, has_had_leader,
     is_bootstrapped, status_at,
 };
-pub use replica::leadership::{Leadership, LeadershipLost, MAX_COMMAND_BYTES};
+pub use replica::{
+    control::ReplicaControl,
+    leadership::{Leadership, LeadershipLost, MAX_COMMAND_BYTES},
+};
 pub use replicas::{Replicas, addresses_of_replicas};
 pub use status::{MemberStatus, ReplicaRole, ReplicaStatus};

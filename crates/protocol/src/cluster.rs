@@ -215,16 +215,30 @@ impl Call for GetNodeStats {
     type Reply = NodeStats;
 }
 
-/// Has a node measure how late its threads typically wake, which takes a quarter of a second. That
-/// shows whether its process is being starved or throttled, and does not depend on how busy it is.
+/// Asks a replica how well it could lead its shard now, which takes a quarter of a second or more.
+/// The reply is `None` if the node has no such replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct MeasureWakeDelay;
+pub struct TryReplica {
+    /// The replica's shard.
+    pub shard: ShardId,
+    /// A few nodes, which are to send the replica a canary each.
+    pub witnesses: Vec<std::net::SocketAddr>,
+}
 
-impl Call for MeasureWakeDelay {
-    const METHOD: &'static str = "node.wake_delay";
+impl Call for TryReplica {
+    const METHOD: &'static str = "shard.try_replica";
     const LANE: Lane = Lane::Control;
     const ACCESS: Access = Access::Node;
-    type Reply = Option<Duration>;
+    type Reply = Option<Trial>;
+}
+
+/// How a replica did in [`TryReplica`]. It does not depend on how much work the replica has.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Trial {
+    /// How long one piece of a leader's work would wait for a processor and for the disk.
+    pub delay: Duration,
+    /// Whether most of the witnesses got through.
+    pub is_reached: bool,
 }
 
 /// One node's counters, since its process started.

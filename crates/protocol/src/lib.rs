@@ -58,8 +58,8 @@ pub mod watch;
 pub use bulletin::{Bulletin, NODES_PER_RELAY, RELAY_ABOVE_NODES, Relay};
 pub use cluster::{
     DrainNode, DrainStep, GetConfig, GetNodeInfo, GetNodeStats, GetRoster, Gossip, Identify,
-    Liveness, MeasureWakeDelay, NodeProcess, NodeStats, PingPeers, RosterEntry, RosterView,
-    ShardCounters, UserDemand,
+    Liveness, NodeProcess, NodeStats, PingPeers, RosterEntry, RosterView, ShardCounters, Trial,
+    TryReplica, UserDemand,
 };
 pub use jobs::{
     Cancel, CancelReply, Counts, Delete, DeleteReply, Ended, JOIN_POLL, JobGone, Join, JoinReply,
@@ -105,7 +105,7 @@ fn fuzz_protocol_wire() {
         call::<GetMembers>(),
         call::<DrainNode>(),
         call::<GetNodeStats>(),
-        call::<MeasureWakeDelay>(),
+        call::<TryReplica>(),
         call::<Gossip>(),
         call::<CatalogWrite>(),
         call::<CatalogRead>(),

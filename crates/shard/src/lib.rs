@@ -13,6 +13,7 @@ mod cached_calls;
 mod call_limiter;
 mod clock;
 mod entry;
+mod fitness;
 #[cfg(test)]
 mod formats;
 mod leader;
@@ -127,6 +128,11 @@ pub trait ShardServices: Send + Sync + 'static {
         tokio::task::yield_now().await;
     }
 
+    /// Measures how late a thread that does nothing else wakes. It is called on Raft's thread.
+    async fn wake_delay(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Does long work on some other thread than the one that keeps leases.
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>);
 
@@ -155,6 +161,7 @@ struct SharedContext {
     leaders: Leaders,
     policy: Arc<Policy>,
     inboxes: Mutex<BTreeMap<ShardId, Inbox>>,
+    fitness: fitness::Fitness,
     limiter: call_limiter::CallLimiter,
     leading: watch::Sender<BTreeSet<ShardId>>,
     undialable: watch::Sender<BTreeSet<NodeRef>>,
@@ -168,6 +175,7 @@ impl LocalShards {
             leaders,
             policy: Arc::new(policy),
             inboxes: Mutex::default(),
+            fitness: fitness::Fitness::default(),
             limiter: call_limiter::CallLimiter::default(),
             leading: watch::Sender::default(),
             undialable: watch::Sender::default(),
@@ -183,8 +191,9 @@ impl LocalShards {
         let (this, archive) = (self.clone(), archive::ArchiveReader::new(services.clone()));
         tokio::spawn(async move {
             while let Some(replica) = replicas.recv().await {
-                let shard = replica.shard;
+                let (shard, control) = (replica.shard, replica.control.clone());
                 let inbox = actor::spawn(this.clone(), services.clone(), archive.clone(), replica);
+                this.0.fitness.watch(shard, control, inbox.clone(), services.clone());
                 this.0.inboxes.lock().insert(shard, inbox);
             }
         });

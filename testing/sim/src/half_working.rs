@@ -222,9 +222,10 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "it still leads"]
     fn a_leader_that_is_paused_briefly_and_often_is_replaced() {
         let (mut cluster, victim) = start(3);
+        let end = now() + WATCHED_FOR;
+        cluster.start_client(move |client| client.run_jobs(0, 2, end));
         for _ in 0..200 {
             cluster.nodes[victim].idle_until = now() + Duration::from_millis(150);
             cluster.run_for(Duration::from_millis(300));

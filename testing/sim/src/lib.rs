@@ -19,6 +19,8 @@ mod commits;
 mod faults;
 mod half_working;
 mod history;
+#[cfg(test)]
+mod leaders;
 mod node;
 mod operator;
 mod outages;

@@ -30,13 +30,13 @@ pub(crate) fn tap(
 ) -> mpsc::Receiver<Replica<ShardEntry>> {
     let (started, tapped) = mpsc::channel(1);
     tokio::spawn(async move {
-        while let Some(Replica { shard, events: source }) = replicas.recv().await {
+        while let Some(Replica { shard, events: source, control }) = replicas.recv().await {
             let (sink, events) = mpsc::channel(1);
             let clock = SeenClock::at(Duration::ZERO);
             let (history, resumption) = (history.clone(), None);
             let tap = Tap { shard, sink, history, length: 0, hash: 0, clock, resumption };
             tokio::spawn(tap.run(source));
-            _ = started.send(Replica { shard, events }).await;
+            _ = started.send(Replica { shard, events, control }).await;
         }
     });
     tapped

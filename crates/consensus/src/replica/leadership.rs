@@ -129,12 +129,7 @@ impl<C> Leadership<C> {
     /// Transfers leadership to the first of `nodes` that can take it, and returns whether another
     /// replica now leads. It does not if that node only half works.
     pub async fn transfer_to(&self, nodes: &[NodeId]) -> bool {
-        let running = &self.leader.running;
-        let transfer_targets = running.transfer_targets();
-        let target =
-            nodes.iter().find_map(|node| transfer_targets.iter().find(|(_, it)| it == node));
-        let Some(&(target, _)) = target else { return false };
-        running.is_fit(target).await && running.transfer_leadership(target).await
+        self.leader.running.transfer_to(nodes).await
     }
 
     /// Names all the farm's steady nodes, even those that are down. Each call replaces the last.

@@ -359,7 +359,8 @@ impl<C: LogCommand> Lifecycle<C> {
         let running =
             Arc::new(RunningReplica::new(raft, log, &handle.peers, identity, floor, growth));
         handle.enter(ReplicaPhase::Running(running.clone()));
-        _ = self.started.send(Replica { shard: handle.shard(), events }).await;
+        let control = crate::ReplicaControl::new(&running, handle.peers.me.address);
+        _ = self.started.send(Replica { shard: handle.shard(), events, control }).await;
         Ok(ReplicaParts { running, event_sender, snapshots, writer })
     }
 

@@ -1,6 +1,6 @@
 //! One replica of one shard.
 //!
-//! - `lifecycle` loads it, recovers it and starts Raft. `handle` is how other code reaches it.
+//! - `lifecycle` loads it, recovers it and starts Raft. `handle` is how this crate reaches it, and `control` how others do.
 //! - While it is `running`, `state_machine` delivers committed commands through `event_sender`,
 //!   `watchdog` notices a dead leader, `compaction` keeps the log short, and `scrub` checks the files.
 //! - While it leads, `proposer` passes the commands of its `leadership` to Raft, `membership`
@@ -8,6 +8,7 @@
 //!   `fitness` does so if the leader only half works. `farm` keeps any one rack from committing alone.
 
 mod compaction;
+pub(crate) mod control;
 mod event_sender;
 mod farm;
 pub(crate) mod fitness;

@@ -32,6 +32,14 @@ impl RunningReplica {
         })
     }
 
+    /// See [`Leadership::transfer_to`](crate::Leadership::transfer_to).
+    pub async fn transfer_to(&self, nodes: &[NodeId]) -> bool {
+        let targets = self.transfer_targets();
+        let target = nodes.iter().find_map(|node| targets.iter().find(|(_, it)| it == node));
+        let Some(&(target, _)) = target else { return false };
+        self.is_fit(target).await && self.transfer_leadership(target).await
+    }
+
     /// Says whether another replica now leads.
     pub async fn transfer_leadership(&self, target: ReplicaId) -> bool {
         if self.raft.trigger().transfer_leader(target).await.is_err() {

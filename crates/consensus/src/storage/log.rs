@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot},
     task::JoinHandle,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
@@ -60,6 +60,9 @@ struct LogBuffer {
     /// How much of the file is durable, and how many times a new file has been begun.
     durable_bytes: usize,
     rewrite_count: u64,
+    /// When the write that is under way began, and how long the last few took.
+    writing_since: Option<Instant>,
+    write_times: [Duration; 3],
     closed: bool,
 }
 
@@ -83,6 +86,8 @@ impl RaftLog {
             rewrite: false,
             durable_bytes: file.length_bytes(),
             rewrite_count: 0,
+            writing_since: None,
+            write_times: Default::default(),
             closed: false,
         });
         let log = Self(Arc::new(LogShared { state, wake_writer: Notify::new() }));
@@ -96,6 +101,13 @@ impl RaftLog {
 
     pub fn last_durable(&self) -> Option<LogId> {
         self.0.state.lock().last_durable
+    }
+
+    /// The time of the quickest recent write, or of the one under way if that is longer.
+    pub fn write_time(&self) -> Duration {
+        let state = self.0.state.lock();
+        let recent = state.write_times.into_iter().min();
+        recent.max(state.writing_since.map(|it| it.elapsed())).unwrap_or_default()
     }
 
     /// A copy of all that it has, fsynced or not.
@@ -170,6 +182,7 @@ impl RaftLog {
                     LogRecord::Commit(id).encode(&mut records)?;
                     recorded = Some(id);
                 }
+                state.writing_since = (whole.is_some() || !records.is_empty()).then(Instant::now);
                 let waiters = std::mem::take(&mut state.waiters);
                 (records, waiters, whole, state.contents.last(), state.closed)
             };
@@ -209,6 +222,10 @@ impl RaftLog {
     fn note_durable(&self, last: Option<LogId>, durable_bytes: usize) {
         let mut state = self.0.state.lock();
         (state.last_durable, state.durable_bytes) = (last, durable_bytes);
+        if let Some(since) = state.writing_since.take() {
+            state.write_times.rotate_left(1);
+            state.write_times[0] = since.elapsed();
+        }
     }
 
     /// Reads the file back, and writes it again from memory if it is damaged or gone. Returns its size.

@@ -6,30 +6,28 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kiln_net::Router;
-use kiln_protocol::MeasureWakeDelay;
 use tokio::sync::oneshot;
 
-use crate::threads::set_scheduling_policy;
+use crate::threads::{raise_priority, set_scheduling_policy};
 
 const SAMPLES: u32 = 19;
 /// This divides no round number of milliseconds, so the samples fall in every part of a CPU quota's
 /// period.
 const SAMPLE_GAP: Duration = Duration::from_micros(13_100);
 
-pub(crate) fn serve(router: &mut Router) {
-    router.on_call(|_, MeasureWakeDelay| async {
-        let (reply, delay) = oneshot::channel();
-        let thread = thread::Builder::new().name("wake-delay".into());
-        thread.spawn(move || reply.send(measure())).ok()?;
-        delay.await.ok()
-    });
+/// It takes a quarter of a second. The result is zero if no thread can be started.
+pub(crate) async fn measure() -> Duration {
+    let (reply, delay) = oneshot::channel();
+    _ = thread::Builder::new().name("wake-delay".into()).spawn(move || reply.send(sample()));
+    delay.await.unwrap_or_default()
 }
 
-/// Returns the median delay. This thread preempts guests when it wakes, so a node that is merely
-/// busy shows no delay.
-fn measure() -> Duration {
-    set_scheduling_policy(libc::SCHED_OTHER);
+/// Returns the delay that a quarter of the wakes exceed, so a process that runs only half of the time
+/// shows one. This thread preempts guests when it wakes, so a node that is merely busy shows none.
+fn sample() -> Duration {
+    // It has the same priority as a leader's thread.
+    raise_priority();
+    set_scheduling_policy(libc::SCHED_OTHER | libc::SCHED_RESET_ON_FORK);
     let began = Instant::now();
     let sample = |number| {
         let due = began + SAMPLE_GAP * number;
@@ -38,5 +36,5 @@ fn measure() -> Duration {
     };
     let mut delays = Vec::from_iter((1..=SAMPLES).map(sample));
     delays.sort();
-    delays[delays.len() / 2]
+    delays[delays.len() * 3 / 4]
 }

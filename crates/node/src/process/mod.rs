@@ -51,7 +51,7 @@ pub use self::{
 use crate::{
     NodeConfig,
     attempt::{AttemptLogs, AttemptTrace, LoadThrottle, NodeContext, NodeRunner},
-    health::{DescriptorCheck, MemoryCheck, NativeCheck, callbacks, wake_delay},
+    health::{DescriptorCheck, MemoryCheck, NativeCheck, callbacks},
     hints::Profiles,
     modules::{ModuleLoader, SharedCode},
     observation::Observations,
@@ -158,7 +158,6 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     shards.serve(&mut router);
     store.serve(&mut router);
     kv_host.serve(&mut router);
-    wake_delay::serve(&mut router);
     logs.serve(&mut router, worker.clone(), store.clone());
     serve_stats(&mut router, worker.clone(), store.clone(), observations.clone());
     serve_self(&mut router, &config, info.clone(), leaders.clone());

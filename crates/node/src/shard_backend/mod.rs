@@ -99,6 +99,10 @@ impl kiln_shard::ShardServices for ShardBackend {
         self.store.default_quota_bytes(user).await
     }
 
+    async fn wake_delay(&self) -> Duration {
+        crate::health::wake_delay::measure().await
+    }
+
     async fn hold_epoch(&self) -> HoldEpoch {
         self.store.date_holds().await.epoch
     }

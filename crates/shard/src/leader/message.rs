@@ -172,8 +172,6 @@ pub(crate) enum Finished {
     },
     /// The results of these tasks have been sent to the reuse store.
     Recording { user: Arc<str>, tasks: Vec<TaskId> },
-    /// These replicas' threads wake much sooner than the leader's, in a measurement that `began` then.
-    WakeDelays { began: Instant, better_off: Vec<NodeRef> },
     /// Shard 0 has answered these reports of seats, unless it could not be reached.
     Seats(Vec<SeatReport>, Option<Vec<Option<SeatTally>>>),
     /// A parent's timer is due.

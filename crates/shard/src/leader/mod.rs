@@ -35,9 +35,9 @@ mod search;
 mod seats;
 mod sessions;
 mod status;
+mod succession;
 mod tasks;
 mod timers;
-mod transfer;
 mod waiters;
 
 use std::{
@@ -73,7 +73,7 @@ use self::{
     result_writer::ResultWriter,
     returns::Returns,
     sessions::Sessions,
-    transfer::Transfer,
+    succession::Succession,
     waiters::TaskWaiters,
 };
 pub(crate) use self::{
@@ -148,8 +148,8 @@ pub(crate) struct Leader {
     lost_results: LostResults,
     /// Which task is computing each reuse key.
     claims: Claims,
-    /// Passes the leadership on when another replica would do better.
-    transfer: Transfer,
+    /// Says which other replicas could lead, and which would spread the leaders better.
+    succession: Succession,
     /// What the ledger will take the disks to have room for, once all proposals have committed.
     room_bytes: Option<u64>,
     /// Counts for metrics.
@@ -207,7 +207,7 @@ impl Leader {
             results: ResultWriter::default(),
             lost_results,
             claims: Claims::default(),
-            transfer: Transfer::new(predecessor.is_some_and(|it| it != me.address), now),
+            succession: Succession::new(context.fitness.outlook(shard), now),
             room_bytes: ledger.room_bytes(),
             counters: ShardCounters::default(),
             meters: Meters::default(),
@@ -280,9 +280,6 @@ impl Leader {
                 self.proposals.keep_until_committed(room);
             }
             Finished::Recording { user, tasks } => self.results.on_recorded(&user, tasks),
-            Finished::WakeDelays { began, better_off } => {
-                self.transfer.on_measured(began, better_off)
-            }
             Finished::Seats(reports, told) => self.on_seats(reports, told),
             // The round that this begins ends by attending to the timers.
             Finished::Alarm => {}
@@ -333,7 +330,7 @@ impl Leader {
         self.admission.tick(ledger, &self.scheduler, now);
         self.results.tick(&self.io, now);
         self.tell_scheduler(state, SchedulerEvent::Tick { node_count: self.sessions.node_count() });
-        self.transfer.tick(&self.io, ledger, &self.scheduler, &self.sessions, now);
+        self.succession.tick(&self.io, ledger, &self.scheduler, &self.sessions, now);
         self.waiters.tick(now);
     }
 

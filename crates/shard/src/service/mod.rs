@@ -52,6 +52,7 @@ impl LocalShards {
         router.on_stream::<ControlStream, _>(move |peer, orders, requests| {
             this.clone().run_control(peer, orders, requests)
         });
+        self.context().fitness.serve(router);
         self.add_watch_routes(router);
         trust::add_routes(self, router);
         backup::add_routes(self, router);

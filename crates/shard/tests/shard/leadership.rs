@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
+use kiln_net::testing::Endpoint;
 use kiln_protocol::{
     GetRoster, Leaders, Liveness, RosterEntry,
     session::{Order, SUSPECT_AFTER},
@@ -80,6 +82,37 @@ async fn a_leader_that_has_just_taken_over_hands_on_only_if_it_stays_starved() {
     starve(second, first).await;
     assert_eq!(leader_after(9 * SECOND).await, second);
     assert_eq!(leader_after(4 * SECOND).await, first);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_loop_has_stopped_is_replaced_before_leases_end() {
+    let rig = Rig::with_followers(&["a", "b"]).await;
+    sleep(2 * SECOND).await;
+    rig.stopped_leader.send_replace(Some(rig.host.address()));
+    sleep(5 * SECOND).await;
+    let leads = |(view, node): (&Leaders, &Endpoint)| {
+        view.watch(SHARD).borrow().is_some_and(|it| it.address == node.address())
+    };
+    assert!(rig.follower_views.iter().zip(&rig.followers).any(leads));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starved_leader_of_two_thousand_nodes_hands_over_as_soon_as_one_of_three() {
+    let rig = Rig::with_followers(&["a", "b"]).await;
+    let (host, target) = (rig.host.address(), &rig.followers[0]);
+    let names = Vec::from_iter((0..2_000).map(|number| format!("n{number}")));
+    let others = Vec::from_iter(names.iter().map(|name| (name.as_str(), rig.new_node(name))));
+    let others = others.iter().map(|(name, node)| (*name, node));
+    let join = async |(name, node): (&str, &Endpoint)| {
+        let mut session = Worker::connect(info(name, node), node, host, &[]).await;
+        session.attach().await;
+        tokio::spawn(async move { session.stay_up_until_closed().await });
+    };
+    join_all([("host", &rig.host), ("a", target)].into_iter().chain(others).map(join)).await;
+    rig.submit(1, "waits for a slot").await;
+    rig.wake_delays.lock().insert(host, SECOND / 100);
+    sleep(2 * SECOND).await;
+    assert_eq!(rig.peer.watch(SHARD).borrow().unwrap().address, target.address());
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,19 +2,18 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    future::ready,
     net::SocketAddr,
     sync::Arc,
     time::Duration,
 };
 
-use kiln_consensus::{MemoryDisk, Replicas};
+use kiln_consensus::{MemoryDisk, Replica, ReplicaEvent, Replicas};
 use kiln_net::{
     Receiver, Role, Router, Sender,
     testing::{Endpoint, Hub},
 };
 use kiln_protocol::{
-    Ended, GetRoster, Join, JoinReply, Leaders, MeasureWakeDelay, ShardCall, Submit,
+    Ended, GetRoster, Join, JoinReply, Leaders, ShardCall, Submit,
     control::{ControlOrder, ControlRequest, ControlStream, Frames},
     events::{Action, AttemptEvent, Spawn},
     outcomes::GetOutcomes,
@@ -29,7 +28,10 @@ use kiln_shard::{
 };
 use kiln_types::*;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::{
+    sync::{mpsc, watch},
+    time::{Instant, timeout, timeout_at},
+};
 
 pub const SHARD: ShardId = ShardId(0);
 /// Counts by which no frame is on its way.
@@ -75,7 +77,7 @@ pub fn value(text: &'static str) -> Outcome {
 /// How long a leader waits for its thread after each round.
 pub type Lateness = Arc<Mutex<Duration>>;
 
-struct AdmitAll(MemoryResults, MemoryBlobs, Lateness);
+struct AdmitAll(MemoryResults, MemoryBlobs, Lateness, WakeDelays, SocketAddr);
 
 #[async_trait::async_trait]
 impl ShardServices for AdmitAll {
@@ -104,6 +106,10 @@ impl ShardServices for AdmitAll {
             Duration::ZERO => tokio::task::yield_now().await,
             _ => tokio::time::sleep(lateness).await,
         }
+    }
+
+    async fn wake_delay(&self) -> Duration {
+        self.3.lock().get(&self.4).copied().unwrap_or_default()
     }
 
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
@@ -137,6 +143,38 @@ struct Common {
     results: MemoryResults,
     blobs: MemoryBlobs,
     wake_delays: WakeDelays,
+    stopped_leader: watch::Sender<Option<SocketAddr>>,
+}
+
+/// Passes on the events of each replica, until the leader at `address` is `stopped`. That leader's
+/// loop then does no more work, while Raft goes on leading.
+fn stoppable(
+    mut replicas: mpsc::Receiver<Replica<ShardEntry>>,
+    address: SocketAddr,
+    stopped: watch::Receiver<Option<SocketAddr>>,
+) -> mpsc::Receiver<Replica<ShardEntry>> {
+    let (started, passed) = mpsc::channel(1);
+    tokio::spawn(async move {
+        while let Some(mut replica) = replicas.recv().await {
+            let ((sink, events), mut stopped) = (mpsc::channel(64), stopped.clone());
+            let mut source = std::mem::replace(&mut replica.events, events);
+            tokio::spawn(async move {
+                let pass = async {
+                    while let Some(event) = source.recv().await {
+                        _ = sink.send(event).await;
+                    }
+                };
+                let stop = async { stopped.wait_for(|it| *it == Some(address)).await.is_ok() };
+                tokio::select! {
+                    () = pass => return,
+                    true = stop => drop(sink.send(ReplicaEvent::Follow).await),
+                }
+                std::future::pending().await
+            });
+            _ = started.send(replica).await;
+        }
+    });
+    passed
 }
 
 async fn serve(
@@ -144,7 +182,7 @@ async fn serve(
     host: &Endpoint,
     disk: MemoryDisk,
     leaders: &Leaders,
-    Common { policy, lateness, results, blobs, wake_delays }: &Common,
+    Common { policy, lateness, results, blobs, wake_delays, stopped_leader }: &Common,
 ) -> Replicas<ShardEntry> {
     let info = info(name, host);
     let shard_count = leaders.shard_count();
@@ -157,10 +195,16 @@ async fn serve(
     leaders.serve(&mut router);
     replicas.serve(&mut router);
     shards.serve(&mut router);
-    let (address, delays) = (host.address(), wake_delays.clone());
-    router.on_call(move |_, MeasureWakeDelay| ready(delays.lock().get(&address).copied()));
     host.serve(router);
-    shards.start(started, Arc::new(AdmitAll(results.clone(), blobs.clone(), lateness.clone())));
+    let services = AdmitAll(
+        results.clone(),
+        blobs.clone(),
+        lateness.clone(),
+        wake_delays.clone(),
+        host.address(),
+    );
+    shards
+        .start(stoppable(started, host.address(), stopped_leader.subscribe()), Arc::new(services));
     replicas
 }
 
@@ -173,6 +217,8 @@ pub struct Rig {
     pub results: MemoryResults,
     pub blobs: MemoryBlobs,
     pub wake_delays: WakeDelays,
+    /// See [`stoppable`].
+    pub stopped_leader: watch::Sender<Option<SocketAddr>>,
     pub host: Endpoint,
     /// The host's.
     pub disk: MemoryDisk,
@@ -237,12 +283,13 @@ impl Rig {
         for shard in ShardId::all(shard_count) {
             kiln_consensus::bootstrap(&host.network(), shard, shard_count, &members).await.unwrap();
         }
-        let Common { lateness, results, blobs, wake_delays, .. } = common;
+        let Common { lateness, results, blobs, wake_delays, stopped_leader, .. } = common;
         let rig = Self {
             lateness,
             results,
             blobs,
             wake_delays,
+            stopped_leader,
             user,
             peer,
             host,

@@ -108,6 +108,15 @@ impl ShardServices for AdmitAll {
         HistorySettings { archive_every_ms: 6_000, ..HistorySettings::default() }
     }
 
+    async fn wake_delay(&self) -> Duration {
+        let (began, mut longest) = (tokio::time::Instant::now(), Duration::ZERO);
+        for due in (1..=4).map(|number| began + Duration::from_millis(62) * number) {
+            tokio::time::sleep_until(due).await;
+            longest = longest.max(due.elapsed());
+        }
+        longest
+    }
+
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
         work();
     }
