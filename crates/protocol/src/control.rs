@@ -12,12 +12,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use kiln_net::{Access, Call, Lane, Stream};
-use kiln_types::{AttemptId, JobId, NodeId, ShardId};
+use kiln_types::{AttemptId, JobId, NodeId, ShardId, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     LeaderRef,
-    session::{FairShareRank, HealthCheck, LoadReport, SessionId},
+    session::{Ask, FairShareRank, HealthCheck, LoadReport, SessionId},
 };
 
 /// The stream. Each frame carries a batch.
@@ -44,6 +44,9 @@ pub enum ControlRequest {
     Confirmed(u64),
     /// A load report that is not urgent. It shares a frame with a renewal.
     Load(LoadReport),
+    /// Says for each [`ControlOrder::Ask`] whether the node now keeps a place for the task. It follows a load
+    /// report, which shows why not.
+    Answers(Vec<(TaskId, bool)>),
     /// All the checks of its own health that the node now fails. They are sent here because the data
     /// connection may be stuck for the same reason.
     FailedChecks(Vec<HealthCheck>),
@@ -91,9 +94,11 @@ pub enum ControlOrder {
     /// Updates a job's fair-share rank.
     ShareRank(JobId, FairShareRank),
     /// The rank that the shard's next task would have, or `None` if it has no backlog any more. While it
-    /// has one, it must hear of room at once. It comes to `Offers::set_bid` in `worker/state/offers.rs`.
+    /// has one, it must hear of room at once. It comes to `Places::set_bid` in `worker/state/places.rs`.
     Bid(Option<FairShareRank>),
-    /// The shard has no use for the rest of the room that it was offered, nor for more until it bids
+    /// Asks the node to keep a place for a task. It comes to `Places::answer` in `worker/state/places.rs`.
+    Ask(Ask),
+    /// The shard has no use for the rest of the places that are kept for it, nor for more until it bids
     /// again. `starts_promised` counts this session's starts, with those that have yet to commit.
     Decline { starts_promised: u64 },
     /// The data connection has had something to move since the last renewal, and has not. If it goes through a

@@ -1,8 +1,8 @@
 //! What a leader and a node tell each other so that they share slots the same way.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, time::Duration};
 
-use kiln_types::Priority;
+use kiln_types::{Priority, TaskId};
 use serde::{Deserialize, Serialize};
 
 /// A job's place in the fair-share order, as its shard's leader last computed it.
@@ -38,15 +38,9 @@ impl FairShareRank {
         (Reverse(self.job_priority), self.job_load)
     }
 
-    /// Like [`Self::sort_key`], but loads within a factor of two compare as equal. Different nodes'
+    /// Whether the two have one priority, and loads that are within a factor of two. Different nodes'
     /// figures for one job are of different ages, so finer differences mean nothing.
-    pub fn rough_sort_key(&self) -> impl Ord + use<> {
-        let (user_load, job_load) = (self.user_load.checked_ilog2(), self.job_load.checked_ilog2());
-        (Reverse(self.priority), user_load, Reverse(self.job_priority), job_load)
-    }
-
-    /// Whether the two have one priority, and loads that are within a factor of two.
-    fn resembles(&self, other: &Self) -> bool {
+    pub fn resembles(&self, other: &Self) -> bool {
         let (one, another) = match self.user == other.user {
             true => (self.job_load.into(), other.job_load.into()),
             false => (self.user_load, other.user_load),
@@ -72,7 +66,7 @@ impl FairShareRank {
 pub struct NodeLoad {
     /// How many of this leader's starts the node had received when it computed the figures below.
     pub starts_seen: u64,
-    /// Its slots, less the attempts that hold or want one, and less the room that it has offered to
+    /// Its slots, less the attempts that hold or want one, and less the places that it keeps for
     /// other shards. Negative when some are queued.
     pub free: i32,
     /// How many attempts it will queue beyond its slots, to hide the round trip and to prefetch
@@ -80,11 +74,76 @@ pub struct NodeLoad {
     pub ahead: u32,
     /// The job that it would preempt first, and how many slots that job could give up.
     pub heaviest: Option<(FairShareRank, u32)>,
-    /// Whether some of the room is kept for this shard alone, which must use it or decline it.
-    pub is_offer: bool,
+    /// How long the attempt is that it would suspend.
+    pub victim_length: Length,
+    /// How many places it keeps for this shard alone, which must use them or decline them.
+    pub kept: u32,
+    /// How many of this leader's declines it had received. Only after the last is `kept` true.
+    pub declines_seen: u64,
+    /// How many more tasks the shard may send without asking, since there is room even if others do too.
+    pub spare: u32,
+}
+
+/// Roughly how long a path an attempt is on. Suspending a short one is least likely to delay its job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Length(u8);
+
+impl Length {
+    /// For what should be suspended only if nothing else can be.
+    pub const MAX: Self = Self(u8::MAX);
+
+    /// Each step is about twice the last.
+    pub fn of(path: Duration) -> Self {
+        Self(path.as_secs().saturating_add(1).ilog2() as u8)
+    }
+
+    /// The length that is this many steps greater.
+    pub fn longer_by(self, steps: u8) -> Self {
+        Self(self.0.saturating_add(steps))
+    }
+}
+
+/// A leader's request that a node keep a place for a task, until the task's assignment has committed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ask {
+    /// The task.
+    pub task: TaskId,
+    /// The rank that its job would have.
+    pub rank: FairShareRank,
+    /// How many slots it would take.
+    pub cores: u32,
+    /// What the leader expects to get. A free slot will always do.
+    pub place: Place,
+}
+
+/// Where on a node a task goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Place {
+    /// In a slot that nothing wants.
+    Free,
+    /// In the slot of an attempt that it outranks, and that is no longer than `most_length`.
+    Victim { most_length: Length, may_be_modest: bool },
+    /// In the queue of a node whose tasks are short.
+    Queue,
 }
 
 impl NodeLoad {
+    /// Whether a node with this load has the place that is asked for.
+    pub fn has_place_for(&self, ask: &Ask) -> bool {
+        self.free > 0
+            || match ask.place {
+                Place::Free => false,
+                Place::Victim { most_length, may_be_modest } => {
+                    let may_suspend = |(job, _): (FairShareRank, u32)| {
+                        ask.rank.preempts(&job) && (may_be_modest || !job.is_modest)
+                    };
+                    self.heaviest.is_some_and(may_suspend) && self.victim_length <= most_length
+                }
+                Place::Queue => self.ahead.saturating_add_signed(self.free) > 0,
+            }
+    }
+
     /// Whether the leader must be told the current load, `now`, at once. The leader last heard
     /// `self`, and adjusts it for the starts that it has sent since. If that leads to the same
     /// placements as `now` would, the report can wait for the next renewal.
@@ -102,7 +161,9 @@ impl NodeLoad {
             (before, after) => before != after,
         };
         room(self, unreported) != room(now, 0)
-            || now.is_offer && !self.is_offer
+            || u64::from(now.kept) > u64::from(self.kept).saturating_sub(unreported)
+            || now.kept > 0 && now.declines_seen != self.declines_seen
+            || now.spare == 0 && u64::from(self.spare) > unreported
             || now.free <= 0 && has_other_victim
     }
 }

@@ -17,7 +17,7 @@ use kiln_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::events::{AttemptEvent, ClockAnchor, Commands};
-pub use crate::load::{FairShareRank, NodeLoad};
+pub use crate::load::{Ask, FairShareRank, Length, NodeLoad, Place};
 
 /// How often a node asks for a grant. It asks half as often if the shard has no work for it, or has
 /// thousands of nodes.
@@ -292,9 +292,6 @@ pub struct Start {
     /// Whether it has waited so long that it was sent whether or not the node has room. The node must
     /// not hand it back for want of a slot.
     pub is_overdue: bool,
-    /// Whether the leader knew that it would take a [modest](FairShareRank::is_modest) user's slot, and had
-    /// no better place for it.
-    pub may_suspend_modest: bool,
     /// How many attempts in a row have been evicted or handed back, since a child last ended.
     pub times_put_out: u8,
     /// How many turns at a node's memory have been too short for it.

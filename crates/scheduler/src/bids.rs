@@ -1,7 +1,7 @@
 //! Bids for nodes' room while tasks wait, and declines the room that none of them can use.
 //!
-//! A node that has a bid reports room at once. If it has several, it offers each place to one bidder
-//! (`worker/state/offers.rs`). A backlog that begins or doubles is sent to as many nodes as it may
+//! A node that has a bid reports room at once, and offers each place that comes free to one bidder
+//! (`worker/state/places.rs`). A backlog that begins or doubles is sent to as many nodes as it may
 //! soon need. The rest hear of it with their next grants, if it lasts that long.
 
 use std::{collections::BTreeMap, time::Instant};
@@ -39,7 +39,7 @@ impl Bids {
         now: Instant,
         out: &mut Vec<Decision>,
     ) {
-        for (node, starts_promised) in farm.take_unused_offers() {
+        for (node, starts_promised) in farm.decline_unused_places() {
             self.told.entry(node).and_modify(|stands| *stands = false);
             out.push(Decision::Decline { node, starts_promised });
         }

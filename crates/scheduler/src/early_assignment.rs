@@ -51,6 +51,8 @@ impl Scheduler {
         self.placement.shares.enqueue(waiting.clone());
         let placed = self.placement.place(1, now);
         let Some(&(_, node)) = placed.first() else {
+            // To ask a node would take about as long as the lookup.
+            self.placement.withdraw_ask(task);
             self.placement.shares.withdraw(task);
             return;
         };

@@ -6,7 +6,7 @@ use kiln_ledger::{Effect, RosterMember, Submission};
 use kiln_protocol::{
     Gossip, KeyClaim,
     events::Spawn,
-    session::{FairShareRank, HealthCheck, NodeLoad, Start},
+    session::{Ask, FairShareRank, HealthCheck, NodeLoad, Start},
 };
 use kiln_types::{AttemptId, NodeId, NodeRef, Payload, TaskId};
 
@@ -50,7 +50,7 @@ pub enum SchedulerEvent<'a> {
     Recall { user: &'a str, tasks: &'a [TaskId] },
 
     /// A node has opened a session. `uptime` is how long its process has run. This event and the next
-    /// six come from `shard/leader/on_node.rs`.
+    /// seven come from `shard/leader/on_node.rs`.
     NodeConnected { member: &'a RosterMember, uptime: Duration },
     /// A node's session has ended.
     NodeDisconnected(NodeId),
@@ -58,6 +58,8 @@ pub enum SchedulerEvent<'a> {
     SessionStalled(crate::Stall),
     /// A node has reported how much more work it wants.
     Load { node: NodeId, load: NodeLoad },
+    /// A node has said, for each of these tasks, whether it keeps the place that a [`Decision::Ask`] asked for.
+    Answers { node: NodeId, answers: Vec<(TaskId, bool)> },
     /// A node has listed all its parent tasks that are computing, and not just waiting for children.
     Computing { node: NodeId, parents: Vec<AttemptId> },
     /// These attempts have waited long for a slot on the node, and should move if they can.
@@ -89,7 +91,9 @@ pub enum Decision {
     Start { node: NodeId, start: Start },
     /// Tell the node the rank of the next task that waits for room, or that none waits any more.
     Bid { node: NodeId, rank: Option<FairShareRank> },
-    /// Tell the node that the room which it has offered is of no use, beyond this many starts.
+    /// Ask the node to keep a place for a task, then send [`SchedulerEvent::Answers`].
+    Ask { node: NodeId, ask: Ask },
+    /// Tell the node that the places which it keeps are of no use, beyond this many starts.
     Decline { node: NodeId, starts_promised: u64 },
     /// Look for earlier results and equal tasks, then send [`SchedulerEvent::SearchFinished`].
     /// That is `search` in `shard/leader/search.rs`.

@@ -2,10 +2,11 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::{Duration, Instant},
 };
 
-use kiln_protocol::session::{FairShareRank, NodeLoad};
+use kiln_protocol::session::{FairShareRank, NodeLoad, Place};
 use kiln_types::{NodeId, NodeInfo, NodeRef, TaskId};
 
 use crate::{
@@ -21,6 +22,21 @@ const PREEMPT_CHOICES: usize = 32;
 /// are up to half a second old, so a node would often disagree about a finer difference.
 const PREEMPT_MARGIN_PART: u32 = 4;
 
+/// A task that has been refused this often would rather preempt than ask for another slot that only seems free.
+const MANY_REFUSALS: u8 = 3;
+
+/// A large job's task moves only to a node that has had a free slot for this long. While slots are taken as fast
+/// as they come free, its move would only make the next task preempt another.
+const IDLE_AFTER: Duration = Duration::from_millis(400);
+
+/// Room that is held for a task, until [`Farm::release_reservation`].
+#[derive(Clone, Copy)]
+pub(crate) struct Reservation {
+    pub(crate) node: NodeRef,
+    /// What to ask the node for, unless it has already promised this shard a place.
+    pub(crate) to_ask: Option<Place>,
+}
+
 /// The nodes that have a session.
 pub(crate) struct Farm {
     nodes: BTreeMap<NodeId, FarmNode>,
@@ -28,16 +44,24 @@ pub(crate) struct Farm {
     by_free: Rooms,
     /// The nodes that would accept a task, to run or to queue, by how many.
     by_credit: Rooms,
+    /// The nodes that have a free slot, by since when they have had one.
+    by_free_since: BTreeSet<(Instant, NodeId)>,
     victims: Victims,
     /// Nodes that have gained a free slot, or have gone, since [`Self::take_freed`].
     freed: BTreeSet<NodeId>,
-    /// Nodes that have offered room to this shard alone, since [`Self::take_unused_offers`].
+    /// Nodes that keep more places for this shard than it has taken.
     offering: BTreeSet<NodeId>,
+    /// Whether other shards use the same nodes. If none does, every place is this shard's.
+    is_shared: bool,
     slow: BTreeSet<NodeId>,
     restricted: BTreeMap<NodeId, Restriction>,
     slots: u64,
     free_slots: u64,
     salt: u64,
+    /// How many times [`Self::favour`] has been called.
+    favours: u64,
+    /// The nodes that it was last called for, whose reports are fresh.
+    favoured: VecDeque<NodeId>,
     last_preempted: NodeId,
 }
 
@@ -59,8 +83,11 @@ struct FarmNode {
     starts_sent: u64,
     /// The commands of several cores among the tasks that are on their way.
     wide: Vec<WideTask>,
-    /// Whether the last task that was placed here is meant to take a modest user's slot.
-    is_suspending_modest: bool,
+    declines_sent: u64,
+    /// Of nodes with equal room, the one with the greatest is chosen.
+    preference: u64,
+    /// Set if it has a free slot, and has had one since a round of placement began at this time.
+    free_since: Option<Instant>,
 }
 
 struct WideTask {
@@ -71,10 +98,25 @@ struct WideTask {
 }
 
 impl FarmNode {
-    /// The cores of the tasks that are on their way, and that its last report did not count.
+    /// The tasks that are on their way, and that its last report did not count.
+    fn coming(&self) -> u64 {
+        self.reserved + self.starts_sent.saturating_sub(self.load.starts_seen)
+    }
+
+    /// The cores of those tasks.
     fn unreported(&self) -> i64 {
-        let tasks = self.reserved + self.starts_sent.saturating_sub(self.load.starts_seen);
-        tasks as i64 + self.wide.iter().map(|it| i64::from(it.extra_cores)).sum::<i64>()
+        self.coming() as i64 + self.wide.iter().map(|it| i64::from(it.extra_cores)).sum::<i64>()
+    }
+
+    /// Whether it has promised this shard a place that no task has taken.
+    fn has_promised_place(&self) -> bool {
+        self.load.declines_seen == self.declines_sent
+            && self.coming() < u64::from(self.load.kept) + u64::from(self.load.spare)
+    }
+
+    /// Whether that place is kept from other shards meanwhile.
+    fn keeps_unused_place(&self) -> bool {
+        self.load.declines_seen == self.declines_sent && self.coming() < self.load.kept.into()
     }
 
     fn free(&self) -> i64 {
@@ -92,13 +134,17 @@ impl FarmNode {
         Some((rank, i64::from(slots) - self.unreported())).filter(|&(_, slots)| slots > 0)
     }
 
+    fn has_heavy_victim(&self) -> bool {
+        self.load.heaviest.is_some_and(|(job, _)| !job.is_modest)
+    }
+
     fn suits(&self, needs: &Needs) -> bool {
         self.info.suits(&needs.labels, needs.memory_bytes)
     }
 }
 
 impl Farm {
-    pub(crate) fn new(salt: u64) -> Self {
+    pub(crate) fn new(salt: u64, is_shared: bool) -> Self {
         Self {
             nodes: BTreeMap::new(),
             by_free: Rooms::default(),
@@ -106,11 +152,15 @@ impl Farm {
             victims: Victims::default(),
             freed: BTreeSet::new(),
             offering: BTreeSet::new(),
+            is_shared,
             slow: BTreeSet::new(),
             restricted: BTreeMap::new(),
             slots: 0,
             free_slots: 0,
             salt,
+            favours: 0,
+            favoured: VecDeque::new(),
+            by_free_since: BTreeSet::new(),
             last_preempted: NodeId(salt.to_be_bytes()),
         }
     }
@@ -119,10 +169,17 @@ impl Farm {
     pub(crate) fn add(&mut self, info: NodeInfo) {
         self.remove(info.node.id);
         self.slots += u64::from(info.slots);
-        let (load, wide, is_suspending_modest) = Default::default();
-        let kind = NodeKind::of(&info);
-        let node =
-            FarmNode { info, kind, load, reserved: 0, starts_sent: 0, wide, is_suspending_modest };
+        let node = FarmNode {
+            kind: NodeKind::of(&info),
+            preference: self.usual_preference(info.node.id),
+            info,
+            load: NodeLoad::default(),
+            reserved: 0,
+            starts_sent: 0,
+            wide: Vec::new(),
+            declines_sent: 0,
+            free_since: None,
+        };
         self.nodes.insert(node.info.node.id, node);
     }
 
@@ -140,18 +197,44 @@ impl Farm {
             node.load = load;
             node.wide.retain(|it| it.start.is_none_or(|start| start > load.starts_seen));
         });
-        match load.is_offer {
-            true => self.offering.insert(id),
-            false => self.offering.remove(&id),
-        };
+        if self.offering.contains(&id) {
+            self.favour(id);
+        }
     }
 
-    /// Returns each node that has offered room since the last call and still has some, with how many
-    /// starts it has been sent or is about to be.
-    pub(crate) fn take_unused_offers(&mut self) -> impl Iterator<Item = (NodeId, u64)> {
-        let nodes =
-            std::mem::take(&mut self.offering).into_iter().filter_map(|id| self.nodes.get(&id));
-        nodes.filter(|it| it.credit() > 0).map(|it| (it.info.node.id, it.starts_sent + it.reserved))
+    /// Puts a node ahead of its equals, since it has just freed a place for this shard, or one that this
+    /// shard had. Other shards hear of that later, so shards seldom ask for the same place.
+    pub(crate) fn favour(&mut self, id: NodeId) {
+        if self.is_shared {
+            self.favours += 1;
+            let preference = (1 << 63) + self.favours;
+            self.update(id, |node| node.preference = preference);
+            self.favoured.truncate(PREEMPT_CHOICES - 1);
+            self.favoured.push_front(id);
+        }
+    }
+
+    /// The node has refused a place, so another shard is using it.
+    pub(crate) fn disfavour(&mut self, id: NodeId) {
+        self.favoured.retain(|&it| it != id);
+        let preference = self.usual_preference(id);
+        self.update(id, |node| node.preference = preference);
+    }
+
+    /// It differs from shard to shard, and is less than any favoured node's.
+    fn usual_preference(&self, id: NodeId) -> u64 {
+        u64::from_le_bytes(id.0).wrapping_mul(self.salt.wrapping_mul(2) | 1) >> 1
+    }
+
+    /// Gives up every place that is kept for this shard and that no task has taken. Returns their nodes,
+    /// each with how many starts it has been sent or is about to be.
+    pub(crate) fn decline_unused_places(&mut self) -> Vec<(NodeId, u64)> {
+        let decline = |id| {
+            let node = self.nodes.get_mut(&id)?;
+            node.declines_sent += 1;
+            Some((id, node.starts_sent + node.reserved))
+        };
+        std::mem::take(&mut self.offering).into_iter().filter_map(decline).collect()
     }
 
     pub(crate) fn suits(&self, id: NodeId, needs: &Needs) -> bool {
@@ -276,10 +359,10 @@ impl Farm {
         &mut self,
         needs: &Needs,
         is_wanted: impl Fn(NodeId) -> bool,
-    ) -> Option<NodeRef> {
+    ) -> Option<Reservation> {
         let fits = |id| self.restriction(id).is_none() && self.nodes[&id].suits(needs);
         let id = self.by_free.roomiest(needs, |id| is_wanted(id) && fits(id))?;
-        self.hold(id)
+        self.hold(id, Place::Free)
     }
 
     /// Holds a slot for a task that is stranded on `from`, until [`Self::release_reservation`]. It is a free
@@ -289,28 +372,29 @@ impl Farm {
         waiting: &WaitingTask,
         share_rank: &FairShareRank,
         from: NodeId,
-    ) -> Option<NodeRef> {
+        now: Instant,
+    ) -> Option<Reservation> {
         let fits = |node: &FarmNode| {
             let id = node.info.node.id;
             let is_wanted = id != from && !waiting.avoided.contains(&id);
             is_wanted && self.is_healthy(id) && node.suits(&waiting.needs)
         };
         let has_cores = |it: &FarmNode| it.free() >= waiting.cores.min(it.info.slots).max(1).into();
-        if let Some(id) = self.best(waiting, &self.by_free, |it| has_cores(it) && fits(it)) {
-            return self.hold(id);
+        let is_free = |it: &FarmNode| has_cores(it) && fits(it);
+        let idle = self.by_free_since.iter().take_while(|(since, _)| *since + IDLE_AFTER <= now);
+        let free = match share_rank.is_small {
+            true => self.best(waiting, &self.by_free, is_free),
+            false => idle.map(|&(_, id)| id).find(|id| is_free(&self.nodes[id])),
+        };
+        if let Some(id) = free {
+            return self.hold(id, Place::Free);
         }
-        let has_heavy = |it: &FarmNode| it.load.heaviest.is_some_and(|(job, _)| !job.is_modest);
-        let victim = || self.preemptible(share_rank, |it| has_heavy(it) && fits(it));
-        self.last_preempted = share_rank.is_modest.then(victim)??;
-        self.hold(self.last_preempted)
-    }
-
-    pub(crate) fn is_suspending_modest(&self, id: NodeId) -> bool {
-        self.nodes.get(&id).is_some_and(|node| node.is_suspending_modest)
+        let victim = || self.preemptible(share_rank, |it| it.has_heavy_victim() && fits(it));
+        self.hold_victim(share_rank.is_modest.then(victim)??, waiting)
     }
 
     /// Reserves a place even if every node is full, until [`Self::release_reservation`]. Among those that
-    /// are preferred, it takes the one with the shortest queue.
+    /// are preferred, it takes the one with the shortest queue. The node is not asked.
     pub(crate) fn reserve_busy(
         &mut self,
         waiting: &WaitingTask,
@@ -323,7 +407,7 @@ impl Farm {
         let (&id, _) = usable.max_by_key(|&(&id, node)| {
             (!waiting.avoided.contains(&id), is_preferred(id), !self.is_slow(id), node.free())
         })?;
-        self.hold(id)
+        Some(self.hold(id, Place::Queue)?.node)
     }
 
     /// Whether a task of this rank could preempt on some node, if it suited the task.
@@ -340,7 +424,12 @@ impl Farm {
 
     /// Returns each node that has gained free slots since the last call, with how many delayed
     /// tasks may be woken for it. If the node has gone, all of them may.
-    pub(crate) fn take_freed(&mut self) -> impl Iterator<Item = (NodeId, usize)> {
+    pub(crate) fn take_freed(&mut self, now: Instant) -> impl Iterator<Item = (NodeId, usize)> {
+        for id in &self.freed {
+            if let Some(node) = self.nodes.get_mut(id).filter(|it| it.free() > 0) {
+                self.by_free_since.insert((*node.free_since.get_or_insert(now), *id));
+            }
+        }
         let count = |node: &FarmNode| node.free().max(0) as usize;
         let freed = std::mem::take(&mut self.freed).into_iter();
         freed.map(move |id| (id, self.nodes.get(&id).map_or(usize::MAX, count)))
@@ -360,7 +449,7 @@ impl Farm {
         waiting: &WaitingTask,
         share_rank: &FairShareRank,
         tolerates_slow_node: bool,
-    ) -> Option<NodeRef> {
+    ) -> Option<Reservation> {
         let needs_last_resort = self.needs_last_resort(&waiting.needs);
         let may_run = |node: &FarmNode| {
             node.suits(&waiting.needs) && self.allows_if(node.info.node.id, || needs_last_resort)
@@ -375,23 +464,39 @@ impl Farm {
             self.best(waiting, &self.by_free, |it| it.free() > 0 && fits(it) && is_wanted(it))
         };
         let last_resort = || waiting.avoided.first().and_then(|_| free_besides(&[]));
-        if let Some(id) = free_besides(&waiting.avoided).or_else(last_resort) {
-            return self.hold(id);
+        let free = free_besides(&waiting.avoided).or_else(last_resort);
+        let is_doubtful =
+            |id| waiting.refusals >= MANY_REFUSALS && !self.nodes[&id].has_promised_place();
+        let victim = match free {
+            Some(id) if !is_doubtful(id) => None,
+            Some(_) => self.preemptible(share_rank, |it| it.has_heavy_victim() && fits(it)),
+            None => self.preemptible(share_rank, fits),
+        };
+        match (victim, free) {
+            (Some(id), _) => self.hold_victim(id, waiting),
+            (None, Some(id)) => self.hold(id, Place::Free),
+            (None, None) => {
+                let id = self.best(waiting, &self.by_credit, |it| it.credit() > 0 && fits(it))?;
+                self.hold(id, Place::Queue)
+            }
         }
-        if let Some(id) = self.preemptible(share_rank, fits) {
-            self.last_preempted = id;
-            return self.hold(id);
-        }
-        self.hold(self.best(waiting, &self.by_credit, |it| it.credit() > 0 && fits(it))?)
     }
 
-    fn hold(&mut self, id: NodeId) -> Option<NodeRef> {
-        self.update(id, |node| {
-            let is_modest = node.load.heaviest.is_some_and(|(job, _)| job.is_modest);
-            node.is_suspending_modest = node.free() <= 0 && is_modest;
-            node.reserved += 1;
-        });
-        Some(self.nodes.get(&id)?.info.node)
+    /// The node's victim may have changed since it reported. The more often a task has been refused, the
+    /// longer a victim it accepts.
+    fn hold_victim(&mut self, id: NodeId, waiting: &WaitingTask) -> Option<Reservation> {
+        self.last_preempted = id;
+        let node = self.nodes.get(&id)?;
+        let most_length = node.load.victim_length.longer_by(1 + waiting.refusals / 2);
+        self.hold(id, Place::Victim { most_length, may_be_modest: !node.has_heavy_victim() })
+    }
+
+    fn hold(&mut self, id: NodeId, place: Place) -> Option<Reservation> {
+        let node = self.nodes.get(&id)?;
+        let to_ask = (self.is_shared && !node.has_promised_place()).then_some(place);
+        let reservation = Reservation { node: node.info.node, to_ask };
+        self.update(id, |node| node.reserved += 1);
+        Some(reservation)
     }
 
     fn best(
@@ -411,8 +516,8 @@ impl Farm {
     /// different nodes, so that no node has all its work suspended.
     ///
     /// It prefers the heaviest user's tasks, because a suspended task cannot move to another node.
-    /// Among those, it prefers the node where that user has most slots. Every node then keeps a
-    /// slot that is cheap to take when a parent there wakes.
+    /// Among those, it prefers a short one, which its job is not waiting for, and one that it has just heard of,
+    /// which other shards have not. Then it prefers the node where that user has most slots. Every node then keeps a slot that is cheap to take when a parent there wakes.
     fn preemptible(
         &self,
         share_rank: &FairShareRank,
@@ -424,21 +529,31 @@ impl Farm {
         }
         let from_last = self.nodes.range(self.last_preempted..).skip(1);
         let round = from_last.chain(&self.nodes).take(self.nodes.len());
-        let victims = round.filter_map(|(&id, node)| {
+        let choice = |node: &FarmNode, is_stale| {
             let (victim, slots) = node.victim()?;
-            (share_rank.preempts(&victim) && fits(node)).then_some((victim, slots, id))
-        });
-        let best_first = |(victim, slots, _): &(FairShareRank, i64, _)| {
-            Reverse((victim.rough_sort_key(), *slots))
+            let length = node.load.victim_length.longer_by(u8::from(is_stale));
+            let order = (length, is_stale, Reverse(slots));
+            (share_rank.preempts(&victim) && fits(node)).then_some((
+                victim,
+                order,
+                node.info.node.id,
+            ))
         };
-        victims.take(PREEMPT_CHOICES).min_by_key(best_first).map(|(.., id)| id)
+        let fresh = self.favoured.iter().filter_map(|id| choice(self.nodes.get(id)?, false));
+        let others = round.filter_map(|(_, node)| choice(node, true)).take(PREEMPT_CHOICES);
+        let choices = Vec::from_iter(fresh.chain(others));
+        let (heaviest, ..) = choices.iter().max_by_key(|(victim, ..)| victim.sort_key())?;
+        let is_heavy =
+            |it: &FairShareRank| it.resembles(heaviest) && it.is_modest <= heaviest.is_modest;
+        let heavy = choices.iter().filter(|(victim, ..)| is_heavy(victim));
+        heavy.min_by_key(|&(_, order, _)| order).map(|&(.., id)| id)
     }
 
     /// Changes a node, and keeps the indexes and totals consistent with it.
     fn update(&mut self, id: NodeId, change: impl FnOnce(&mut FarmNode)) {
         let Some(node) = self.nodes.get_mut(&id) else { return };
-        let tie = u64::from_le_bytes(id.0).wrapping_mul(self.salt.wrapping_mul(2) | 1);
-        let (free_before, credit_before) = (node.free(), node.credit());
+        let (free_before, credit_before, tie_before) =
+            (node.free(), node.credit(), node.preference);
         let victim_before = node.victim().map(|(rank, _)| rank);
         change(node);
         self.victims.change(id, victim_before, node.victim().map(|(rank, _)| rank));
@@ -446,8 +561,17 @@ impl Farm {
         if node.free() > free_before.max(0) {
             self.freed.insert(id);
         }
-        self.by_free.change(&node.kind, (free_before, tie, id), (node.free(), tie, id));
-        self.by_credit.change(&node.kind, (credit_before, tie, id), (node.credit(), tie, id));
+        let has_free_slot = node.free() > 0;
+        if let Some(since) = node.free_since.take_if(|_| !has_free_slot) {
+            self.by_free_since.remove(&(since, id));
+        }
+        match node.keeps_unused_place() {
+            true => self.offering.insert(id),
+            false => self.offering.remove(&id),
+        };
+        let (kind, tie) = (&node.kind, node.preference);
+        self.by_free.change(kind, (free_before, tie_before, id), (node.free(), tie, id));
+        self.by_credit.change(kind, (credit_before, tie_before, id), (node.credit(), tie, id));
     }
 }
 

@@ -8,6 +8,7 @@
 //!
 //! 1. `reuse` holds a cached task until it is known that no earlier result will do.
 //! 2. `placement` holds it until it is the task's turn and some node has room, or until it is `overdue`.
+//!    If other shards could want that room too, the task stays until the node has promised it (`asks`).
 //! 3. It is being assigned, until the leader reports that the assignment has committed.
 //!
 //! Start with `tasks`, which moves tasks through those stages. The one exception is in `early_assignment`,
@@ -17,6 +18,7 @@
 //! `tests/scenarios.rs` shows which decisions follow from which events.
 
 mod adoption;
+mod asks;
 mod bids;
 mod early_assignment;
 mod early_queueing;
@@ -47,10 +49,10 @@ mod tests;
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
-use kiln_ledger::Ledger;
+use kiln_ledger::{Ledger, RosterMember};
 use kiln_protocol::session::FairShareRank;
 use kiln_types::{AttemptId, JobId, NodeId, ShardId, TaskId};
 
@@ -110,7 +112,7 @@ impl Scheduler {
         now: Instant,
     ) -> Self {
         let salt = u64::from(shard.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let mut placement = Placement::new(policy, salt);
+        let mut placement = Placement::new(policy, salt, shard_count > 1);
         let adoption = Adoption::new(ledger, shard, shard_count);
         placement.shares.reserve(adoption.tasks_left());
         Self {
@@ -185,21 +187,18 @@ impl Scheduler {
             }
 
             SchedulerEvent::NodeConnected { member, uptime } => {
-                let node = member.info.node.id;
-                self.bids.forget(node);
-                match member.draining {
-                    true => farm.remove(node),
-                    false => farm.add(member.info.clone()),
-                }
-                self.quarantine.on_connected(node, uptime, now);
-                self.quarantine.review(ledger, farm, node, now, out);
+                self.on_connected(ledger, member, uptime, now, out)
             }
             SchedulerEvent::SessionStalled(stall) => self.quarantine.on_stall(stall, now),
             SchedulerEvent::NodeDisconnected(node) => {
-                farm.remove(node);
+                self.placement.withdraw_asks_to(node);
+                self.placement.farm.remove(node);
                 self.quarantine.on_disconnected(node);
             }
             SchedulerEvent::Load { node, load } => farm.report(node, load),
+            SchedulerEvent::Answers { node, answers } => {
+                self.placement.asks.note_answers(node, answers)
+            }
             SchedulerEvent::Computing { node, parents } => {
                 self.parents.charge(ledger, shares, node, parents)
             }
@@ -215,11 +214,34 @@ impl Scheduler {
         }
     }
 
+    fn on_connected(
+        &mut self,
+        ledger: &Ledger,
+        member: &RosterMember,
+        uptime: Duration,
+        now: Instant,
+        out: &mut Vec<Decision>,
+    ) {
+        let node = member.info.node.id;
+        self.bids.forget(node);
+        self.placement.withdraw_asks_to(node);
+        let farm = &mut self.placement.farm;
+        match member.draining {
+            true => farm.remove(node),
+            false => farm.add(member.info.clone()),
+        }
+        self.quarantine.on_connected(node, uptime, now);
+        self.quarantine.review(ledger, farm, node, now, out);
+    }
+
     /// Ends a round of events. Waiting tasks get nodes first, and stranded ones get what is left.
     fn schedule(&mut self, ledger: &Ledger, now: Instant, out: &mut Vec<Decision>) {
-        self.assign(now, out);
-        self.move_stranded(ledger, out);
+        let promised = self.take_promised(ledger, out);
+        self.assign(promised, now, out);
+        self.move_stranded(ledger, now, out);
         self.assign_early(ledger, now, out);
+        self.placement.asks.send(out);
+        self.bids.review(&mut self.placement, now, out);
         self.reuse.start_searches(out);
     }
 
@@ -227,6 +249,7 @@ impl Scheduler {
     pub fn is_pending(&self, task: TaskId) -> bool {
         self.reuse.is_pending(task)
             || self.placement.shares.is_waiting(task)
+            || self.placement.asks.is_to_start(task)
             || self.assigning.contains(&task)
     }
 

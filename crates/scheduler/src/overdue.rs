@@ -75,6 +75,11 @@ impl Overdue {
         {
             let id = last.task;
             let Some((job, task)) = find(ledger, id) else { continue };
+            // The node that is being asked for a place may refuse it.
+            if task.attempts == last.number && placement.asks.is_to_start(id) {
+                self.checks.insert((now + PAUSE_STEP, due, last));
+                continue;
+            }
             if task.attempts != last.number || !placement.shares.is_waiting(id) {
                 continue;
             }

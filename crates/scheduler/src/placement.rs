@@ -14,10 +14,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kiln_protocol::session::FairShareRank;
+use kiln_protocol::session::{Ask, FairShareRank};
 use kiln_types::{NodeRef, TaskId};
 
-use crate::{Farm, Needs, Policy, Shares};
+use crate::{
+    Farm, Needs, Policy, Shares,
+    asks::{Asks, Claim, Purpose},
+    farm::Reservation,
+};
 
 /// A node that is taken for slow may be healthy. So tasks wait beside its free slots for at most
 /// this long in each [`SLOW_NODE_PERIOD`]. For the rest of the period it takes what no other has room for.
@@ -30,25 +34,30 @@ pub(crate) struct Placement {
     pub(crate) farm: Farm,
     /// The waiting tasks, and each user's and job's use of slots.
     pub(crate) shares: Shares,
+    /// The tasks that have been given a node, which has yet to promise them a place.
+    pub(crate) asks: Asks,
     slow_node_wait: SlowNodeWait,
 }
 
 impl Placement {
     /// `salt` breaks ties between nodes, so that shards that differ in it seldom pick the same one.
-    pub(crate) fn new(policy: Arc<Policy>, salt: u64) -> Self {
+    /// The farm `is_shared` if there are other shards.
+    pub(crate) fn new(policy: Arc<Policy>, salt: u64, is_shared: bool) -> Self {
         Self {
-            farm: Farm::new(salt),
+            farm: Farm::new(salt, is_shared),
+            asks: Asks::default(),
             shares: Shares::new(policy),
             slow_node_wait: SlowNodeWait::default(),
         }
     }
 
     /// Places up to `limit` tasks. Each holds room on its node until [`Farm::release_reservation`], and counts
-    /// towards its user's share until [`Shares::release`].
+    /// towards its user's share until [`Shares::release`]. Those whose node must first be asked go to
+    /// [`Self::asks`], and are not returned.
     pub(crate) fn place(&mut self, limit: usize, now: Instant) -> Vec<(TaskId, NodeRef)> {
         let mut placed = Vec::new();
         self.slow_node_wait.count_until(now);
-        self.farm.take_freed().for_each(|(node, count)| self.shares.wake(node, count));
+        self.farm.take_freed(now).for_each(|(node, count)| self.shares.wake(node, count));
         if self.shares.waiting() == 0 {
             return placed;
         }
@@ -59,11 +68,8 @@ impl Placement {
             && let Some(Reverse(turn)) = turns.pop()
         {
             match self.choose(&turn.user, &mut round, now) {
-                Choice::Start(task, node) => {
-                    self.shares.claim_siblings(task, node.id, &self.farm);
-                    let slots = self.shares.start(task, node.id, &self.farm, now);
-                    self.farm.hold_extra_cores(node.id, task, slots - 1);
-                    placed.push((task, node));
+                Choice::Start(task, rank, reservation) => {
+                    placed.extend(self.start(task, rank, reservation, now))
                 }
                 Choice::Delay(task) => self.shares.delay(task),
                 Choice::LookFurther => {
@@ -80,9 +86,27 @@ impl Placement {
         placed
     }
 
+    /// Takes a task out of the queue. Returns it, if it can be assigned at once.
+    fn start(
+        &mut self,
+        task: TaskId,
+        rank: FairShareRank,
+        Reservation { node, to_ask }: Reservation,
+        now: Instant,
+    ) -> Option<(TaskId, NodeRef)> {
+        self.shares.claim_siblings(task, node.id, &self.farm);
+        let (waiting, position) = self.shares.start(task, node.id, &self.farm, now)?;
+        let cores = self.farm.slots_for(node.id, waiting.cores);
+        self.farm.hold_extra_cores(node.id, task, cores - 1);
+        let Some(place) = to_ask else { return Some((task, node)) };
+        let purpose = Purpose::Start(Box::new(waiting), position);
+        self.asks.add(Claim { node, purpose }, Ask { task, rank, cores, place });
+        None
+    }
+
     /// Finds the first of a user's tasks that can be started or should be delayed.
     fn choose(&mut self, user: &str, round: &mut PlacementRound, now: Instant) -> Choice {
-        let Self { farm, shares, slow_node_wait } = self;
+        let Self { farm, shares, slow_node_wait, .. } = self;
         let has_waited_enough = slow_node_wait.total >= MAX_WAIT_BESIDE_SLOW_NODE;
         let mut may_find_node = farm.has_room();
         let (mut backlog, mut last_job) = (round.passed_over, None);
@@ -98,12 +122,12 @@ impl Placement {
             let tolerates_slow_node = backlog > farm.slots();
             let key = (waiting.needs.clone(), share_rank.entitled, tolerates_slow_node);
             if !round.unmet.contains(&key) {
-                let mut node = farm.reserve(waiting, &share_rank, tolerates_slow_node);
-                if node.is_none() && has_waited_enough && !tolerates_slow_node {
-                    node = farm.reserve(waiting, &share_rank, true);
+                let mut room = farm.reserve(waiting, &share_rank, tolerates_slow_node);
+                if room.is_none() && has_waited_enough && !tolerates_slow_node {
+                    room = farm.reserve(waiting, &share_rank, true);
                 }
-                if let Some(node) = node {
-                    return Choice::Start(shares.task_for(waiting, node.id), node);
+                if let Some(room) = room {
+                    return Choice::Start(shares.task_for(waiting, room.node.id), share_rank, room);
                 }
                 round.unmet.insert(key);
             }
@@ -145,8 +169,8 @@ impl SlowNodeWait {
 }
 
 enum Choice {
-    /// The node holds room for the task.
-    Start(TaskId, NodeRef),
+    /// Room is held for the task, which would have this rank.
+    Start(TaskId, FairShareRank, Reservation),
     /// The task is to wait for a node that it is near.
     Delay(TaskId),
     /// None of the user's candidates can be placed, but another of their tasks might be.

@@ -37,6 +37,7 @@ impl Scheduler {
             Effect::Assigned { attempt, node } => self.start(ledger, attempt, node, now, out),
             Effect::Retired { attempt, node } => {
                 self.learn_from_end(ledger, attempt, node, now);
+                self.placement.farm.favour(node.id);
                 self.stop_counting(attempt, node);
             }
             Effect::BecameParent { attempt, node } | Effect::Fenced { attempt, node } => {
@@ -103,6 +104,8 @@ impl Scheduler {
         if self.is_pending(waiting.task) {
             return;
         }
+        // An attempt that was about to move has been lost.
+        self.placement.withdraw_ask(waiting.task);
         if may_reuse && spec.options.cache {
             self.reuse.start_lookup(spec, equivalent, waiting, now);
         } else {
@@ -111,14 +114,17 @@ impl Scheduler {
     }
 
     /// On `SchedulerEvent::Schedule`, this picks a node for every queued task that has
-    /// somewhere to go, and asks the leader to propose those assignments.
-    pub(crate) fn assign(&mut self, now: Instant, out: &mut Vec<Decision>) {
-        loop {
-            let placed = self.placement.place(ASSIGN_BATCH, now);
-            if placed.is_empty() {
-                return self.bids.review(&mut self.placement, now, out);
-            }
-            self.begin_assigning(placed, out);
+    /// somewhere to go. The leader is to propose those assignments whose places have been promised, together
+    /// with those that are `placed` already.
+    pub(crate) fn assign(
+        &mut self,
+        mut placed: Vec<(TaskId, NodeRef)>,
+        now: Instant,
+        out: &mut Vec<Decision>,
+    ) {
+        placed.extend(self.placement.place(usize::MAX, now));
+        for batch in placed.chunks(ASSIGN_BATCH) {
+            self.begin_assigning(batch.to_vec(), out);
         }
     }
 
@@ -167,7 +173,6 @@ impl Scheduler {
             suspicion: task.suspicion(),
             has_open_children: task.has_open_children(),
             is_overdue: self.overdue.placed.contains(&attempt.task),
-            may_suspend_modest: self.placement.farm.is_suspending_modest(node.id),
             times_put_out: task.times_put_out(),
             turns_outlasted: task.turns_outlasted(),
             displacement: task.displacement(),
@@ -210,6 +215,7 @@ impl Scheduler {
     pub(crate) fn forget(&mut self, task: TaskId) {
         self.reuse.forget(task);
         self.early.take_if(|early| early.task == task);
+        self.placement.withdraw_ask(task);
         self.placement.shares.withdraw(task);
         if task.is_root() {
             self.stragglers.forget_job(task.job);
@@ -221,7 +227,7 @@ impl Scheduler {
     /// which a node also does while it fetches.
     ///
     /// One that was released reports no times, and counts as having had no slot. That is true of
-    /// nearly all, which were queued on a node that two shards had filled at once. It is not assumed of a task
+    /// nearly all, which were queued on a node that had expected its tasks to be short. It is not assumed of a task
     /// that has been evicted or displaced.
     fn learn_from_end(&mut self, ledger: &Ledger, attempt: AttemptId, node: NodeRef, now: Instant) {
         let Some((job, task)) = find(ledger, attempt.task) else { return };

@@ -45,6 +45,8 @@ pub(crate) struct WaitingTask {
     pub(crate) tier: i64,
     /// Within its tier, the greatest goes first, and equals in order of arrival.
     pub(crate) length: PathEstimate,
+    /// How many nodes have refused it a place since it was queued.
+    pub(crate) refusals: u8,
 }
 
 /// What a task asks of a node.
@@ -76,6 +78,7 @@ impl WaitingTask {
             last_run: hint.last_run,
             tier: 0,
             length: PathEstimate::new(hint, 0),
+            refusals: 0,
         }
     }
 

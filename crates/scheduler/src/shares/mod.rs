@@ -329,18 +329,26 @@ impl Shares {
         Some((waiting, place))
     }
 
-    /// Takes out a task that has been given a node, and charges it. Says for how many slots.
-    pub(crate) fn start(&mut self, task: TaskId, node: NodeId, farm: &Farm, now: Instant) -> u32 {
+    /// Takes out a task that has been given a node, and charges it. Returns what [`Self::put_back`] needs.
+    pub(crate) fn start(
+        &mut self,
+        task: TaskId,
+        node: NodeId,
+        farm: &Farm,
+        now: Instant,
+    ) -> Option<(WaitingTask, QueuePosition)> {
         self.end_turn_if_large(task);
-        let Some((waiting, _)) = self.remove(task) else { return 1 };
+        let (waiting, place) = self.remove(task)?;
         let (slots, end) =
             (farm.slots_for(node, waiting.cores), delay::expected_end(&waiting, now));
-        self.add_charge(
-            task,
-            node,
-            Charge { user: waiting.user, slots, placed_at: Some(now), end },
-        );
-        slots
+        let user = waiting.user.clone();
+        self.add_charge(task, node, Charge { user, slots, placed_at: Some(now), end });
+        Some((waiting, place))
+    }
+
+    /// Gives a task its place in the queue again, since its node had no room after all.
+    pub(crate) fn put_back(&mut self, waiting: WaitingTask, place: QueuePosition) {
+        self.insert(QueueClass { needs: waiting.needs.class(), is_delayed: false }, place, waiting);
     }
 
     fn end_turn_if_large(&mut self, task: TaskId) {

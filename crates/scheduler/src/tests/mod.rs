@@ -26,7 +26,7 @@ fn id(node: u8) -> NodeId {
 impl Rig {
     /// Each node has these free slots. The last also has the label `gpu`.
     fn new(free: &[u32], policy: Policy) -> Self {
-        let mut placement = Placement::new(Arc::new(policy), 1);
+        let mut placement = Placement::new(Arc::new(policy), 1, false);
         for (number, &slots) in free.iter().enumerate() {
             let (id, address) = (id(number as u8), ([127, 0, 0, 1], 1).into());
             placement.farm.add(NodeInfo {
@@ -61,6 +61,7 @@ impl Rig {
                 last_run: None,
                 tier: 0,
                 length: Default::default(),
+                refusals: 0,
             };
             change(&mut waiting);
             self.placement.shares.enqueue(waiting);
@@ -385,6 +386,7 @@ fn a_job_whose_every_task_has_its_own_limit_on_memory_has_few_queues() {
             last_run: None,
             tier: 0,
             length: PathEstimate::default(),
+            refusals: 0,
         });
     }
     assert!(shares.candidates("ada", Instant::now()).count() < 200);
@@ -394,7 +396,7 @@ fn a_job_whose_every_task_has_its_own_limit_on_memory_has_few_queues() {
 fn a_load_is_reported_at_once_only_if_the_leader_could_not_have_worked_it_out() {
     let rank = |user| FairShareRank { user, user_load: 1_000 * user, ..FairShareRank::default() };
     let job = |user, slots| Some((rank(user), slots));
-    let told = NodeLoad { starts_seen: 7, free: 1, ahead: 0, heaviest: job(1, 5), is_offer: false };
+    let told = NodeLoad { starts_seen: 7, free: 1, heaviest: job(1, 5), ..NodeLoad::default() };
     let full = NodeLoad { starts_seen: 8, free: 0, heaviest: job(1, 6), ..told };
     assert!(!told.is_outdated_by(&full));
     // A slot was freed, another shard took one, or there is someone much heavier to preempt.

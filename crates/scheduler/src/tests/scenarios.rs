@@ -62,6 +62,76 @@ fn room_that_is_offered_and_not_needed_is_declined() {
 }
 
 #[test]
+fn beside_other_shards_a_task_is_assigned_only_once_its_node_has_promised_a_place() {
+    check(&[
+        (ShareFarm, &[]),
+        (Connect("a", 2), &[]),
+        (Connect("b", 1), &[]),
+        (Submit("root"), &[]),
+        (Schedule, &["ask a for root"]),
+        (Schedule, &[]),
+        (FreeSlots("a", 0), &[]),
+        (Answer("a", "root", false), &[]),
+        (Schedule, &["ask b for root"]),
+        (Answer("b", "root", true), &[]),
+        (Schedule, &["assign root to b"]),
+        (Commit, &["start root#1 on b"]),
+    ]);
+}
+
+#[test]
+fn an_offer_needs_no_ask_and_none_is_used_after_it_has_been_declined() {
+    check(&[
+        (ShareFarm, &[]),
+        (Connect("a", 0), &[]),
+        (Submit("root"), &[]),
+        (Offer("a", 3), &[]),
+        (Schedule, &["assign root to a", "decline all but 1 on a"]),
+        (Offer("a", 3), &[]),
+        (Submit("other"), &[]),
+        (Schedule, &["ask a for other"]),
+    ]);
+}
+
+#[test]
+fn an_ask_ends_with_its_nodes_session_or_with_its_task() {
+    check(&[
+        (ShareFarm, &[]),
+        (Connect("a", 1), &[]),
+        (Submit("root"), &[]),
+        (Schedule, &["ask a for root"]),
+        (Connect("b", 1), &[]),
+        (Lose("a"), &[]),
+        (Schedule, &["ask b for root"]),
+        (Cancel("root"), &[]),
+        (Offer("b", 1), &[]),
+        (Answer("b", "root", true), &[]),
+        (Schedule, &["decline all but 0 on b"]),
+    ]);
+}
+
+#[test]
+fn a_stranded_attempt_keeps_its_node_until_another_has_promised_a_place() {
+    check(&[
+        (ShareFarm, &[]),
+        (Connect("a", 0), &[]),
+        (Offer("a", 1), &[]),
+        (Submit("root"), &[]),
+        (Schedule, &["assign root to a"]),
+        (Commit, &["start root#1 on a"]),
+        (Connect("b", 1), &[]),
+        (Stranded("root", "a"), &[]),
+        (Schedule, &["ask b for root"]),
+        (Answer("b", "root", false), &[]),
+        (Schedule, &[]),
+        (Stranded("root", "a"), &[]),
+        (Schedule, &["ask b for root"]),
+        (Answer("b", "root", true), &[]),
+        (Schedule, &["release root#1", "assign root to b"]),
+    ]);
+}
+
+#[test]
 fn the_task_of_a_lost_node_starts_again_elsewhere() {
     check(&[
         (Connect("a", 1), &[]),
@@ -338,6 +408,10 @@ enum Step {
     FreeSlots(&'static str, i32),
     /// The node keeps this many free slots for this shard alone.
     Offer(&'static str, i32),
+    /// The node says whether it keeps a place for the task.
+    Answer(&'static str, &'static str, bool),
+    /// The cluster has another shard too. This must come first.
+    ShareFarm,
     Grant(&'static str),
     /// The task's first attempt has waited long for a slot on the node.
     Stranded(&'static str, &'static str),
@@ -393,7 +467,7 @@ impl Shard {
     fn new() -> Self {
         let (ledger, now) = (Ledger::default(), Instant::now());
         Self {
-            scheduler: scheduler(&ledger, now),
+            scheduler: scheduler(1, &ledger, now),
             ledger,
             now,
             tasks: BTreeMap::new(),
@@ -412,14 +486,13 @@ impl Shard {
                 self.handle(SchedulerEvent::NodeConnected { member: &member, uptime });
                 self.take(FreeSlots(name, free));
             }
-            FreeSlots(name, free) => {
-                let load = NodeLoad { free, ..NodeLoad::default() };
-                self.handle(SchedulerEvent::Load { node: NodeId::from_name(name), load });
+            FreeSlots(name, free) => self.report(name, free, 0),
+            Offer(name, free) => self.report(name, free, free as u32),
+            Answer(node, task, is_kept) => {
+                let answers = vec![(self.tasks[task], is_kept)];
+                self.handle(SchedulerEvent::Answers { node: NodeId::from_name(node), answers });
             }
-            Offer(name, free) => {
-                let load = NodeLoad { free, is_offer: true, ..NodeLoad::default() };
-                self.handle(SchedulerEvent::Load { node: NodeId::from_name(name), load });
-            }
+            ShareFarm => self.scheduler = scheduler(2, &self.ledger, self.now),
             Grant(name) => self.handle(SchedulerEvent::Granted(vec![NodeId::from_name(name)])),
             Stranded(task, node) => {
                 let attempts = vec![AttemptId { task: self.tasks[task], number: 1 }];
@@ -469,10 +542,15 @@ impl Shard {
                 self.handle(SchedulerEvent::Tick { node_count: 1 });
             }
             NewLeader => {
-                self.scheduler = scheduler(&self.ledger, self.now);
+                self.scheduler = scheduler(1, &self.ledger, self.now);
                 self.handle(SchedulerEvent::Adopt);
             }
         }
+    }
+
+    fn report(&mut self, name: &str, free: i32, kept: u32) {
+        let load = NodeLoad { free, kept, ..NodeLoad::default() };
+        self.handle(SchedulerEvent::Load { node: NodeId::from_name(name), load });
     }
 
     fn submission(&mut self, name: &'static str, entrypoint: &str) -> Submission {
@@ -573,6 +651,9 @@ impl Shard {
             Decision::Claim(claim) => vec![format!("claim for {}", task(claim.task))],
             Decision::Bid { node: on, rank: Some(_) } => vec![format!("bid on {}", node(*on))],
             Decision::Bid { node: on, rank: None } => vec![format!("no bid on {}", node(*on))],
+            Decision::Ask { node: on, ask } => {
+                vec![format!("ask {} for {}", node(*on), task(ask.task))]
+            }
             Decision::Decline { node: on, starts_promised } => {
                 vec![format!("decline all but {starts_promised} on {}", node(*on))]
             }
@@ -583,8 +664,8 @@ impl Shard {
 
 const USER: &str = "ada";
 
-fn scheduler(ledger: &Ledger, now: Instant) -> Scheduler {
-    Scheduler::new(ShardId(0), 1, Arc::new(Policy::new()), ledger, now)
+fn scheduler(shard_count: u16, ledger: &Ledger, now: Instant) -> Scheduler {
+    Scheduler::new(ShardId(0), shard_count, Arc::new(Policy::new()), ledger, now)
 }
 
 fn node(name: &str) -> NodeInfo {

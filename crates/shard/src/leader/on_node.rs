@@ -231,6 +231,9 @@ impl Leader {
                 }
                 ControlRequest::Confirmed(through) => self.cancels.confirm_fences(sender, through),
                 ControlRequest::Load(report) => self.on_load(state, node, session, report),
+                ControlRequest::Answers(answers) => {
+                    self.tell_scheduler(state, SchedulerEvent::Answers { node, answers })
+                }
                 ControlRequest::FailedChecks(failed) => {
                     if let Some(channels) = self.sessions.channels(node, session) {
                         channels.has_checks_by_control = true;

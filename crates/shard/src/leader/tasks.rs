@@ -168,6 +168,10 @@ impl Leader {
             Decision::Bid { node, rank } => {
                 self.sessions.order_control(node, ControlOrder::Bid(rank))
             }
+            Decision::Ask { node, ask } => {
+                self.sessions.wake(node);
+                self.sessions.order_control(node, ControlOrder::Ask(ask));
+            }
             Decision::Decline { node, starts_promised } => {
                 self.sessions.order_control(node, ControlOrder::Decline { starts_promised })
             }

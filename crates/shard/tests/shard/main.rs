@@ -3,6 +3,7 @@
 
 mod archive;
 mod backlog;
+mod busy;
 mod cancels;
 mod clients;
 mod congestion;

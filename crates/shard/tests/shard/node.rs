@@ -159,6 +159,10 @@ impl Node {
         self.runs.lock().iter().filter(|run| run.entrypoint == entrypoint).cloned().collect()
     }
 
+    pub fn run_count(&self) -> usize {
+        self.runs.lock().len()
+    }
+
     pub async fn until_started(&self, entrypoint: &str) {
         let began = Instant::now();
         while self.runs(entrypoint).is_empty() {

@@ -93,9 +93,7 @@ async fn rush(slots: u32, name: &str, user_count: usize) {
     println!(
         "{slots} {name} {user_count}: {attempts:.3} attempts, {packets:.1} packets, {small:.0?}, {large:.1?}"
     );
-    // On a node of one slot, a task that is sent to preempt has no other victim if that one has gone.
-    let most_attempts = if slots == 1 { 1.08 } else { 1.05 };
-    assert!(attempts <= most_attempts, "{attempts} attempts for each task");
+    assert!(attempts <= 1.05, "{attempts} attempts for each task");
     assert!(large[9] <= large[5].mul_f64(1.2), "equal jobs took {large:?}");
     assert!(small < Duration::from_millis(150 + 250), "a small job took {small:?}");
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kiln_net::{NetError, Receiver, Sender};
 use kiln_protocol::{
     control::{ControlOrder, ControlRequest, ControlStream},
-    session::RENEW_EVERY,
+    session::{Ask, RENEW_EVERY},
 };
 use kiln_types::{AttemptId, ShardId};
 use tokio::time::Instant;
@@ -24,6 +24,8 @@ pub(super) struct ControlChannel<'a> {
     early_stops: BTreeMap<AttemptId, u64>,
     /// The orders that wait for the worker's lock.
     deferred: Vec<ControlOrder>,
+    /// The asks that have yet to be answered.
+    pub(super) asks: Vec<Ask>,
     /// Whether the session's last order has come.
     pub(super) has_lapsed: bool,
     /// When the next renewal is due, if the session [rests](super::rest).
@@ -43,6 +45,7 @@ impl<'a> ControlChannel<'a> {
             roster_size,
             early_stops,
             deferred,
+            asks: Vec::new(),
             has_lapsed,
             rests_until,
             is_woken,
@@ -92,6 +95,7 @@ impl<'a> ControlChannel<'a> {
                 ControlOrder::Lapsed => self.has_lapsed = true,
                 ControlOrder::ShareRank(..)
                 | ControlOrder::Bid(_)
+                | ControlOrder::Ask(_)
                 | ControlOrder::Decline { .. } => self.deferred.push(order),
             }
         }
@@ -111,11 +115,12 @@ impl<'a> ControlChannel<'a> {
                 ControlOrder::Stop { attempt, .. } => state.stop(attempt),
                 ControlOrder::ShareRank(job, rank) => state.slots.set_share_rank(job, rank),
                 ControlOrder::Bid(bid) => {
-                    state.offers.set_bid(shard, bid);
+                    state.places.set_bid(shard, bid);
                     state.load_changed();
                 }
+                ControlOrder::Ask(ask) => self.asks.push(ask),
                 ControlOrder::Decline { starts_promised } => {
-                    state.offers.decline(shard, starts_promised.saturating_sub(starts_seen));
+                    state.places.decline(shard, starts_promised.saturating_sub(starts_seen));
                     state.load_changed();
                 }
             }

@@ -5,6 +5,7 @@
 //! `control` connection, so that they never queue behind those.
 
 mod control;
+mod places;
 mod rest;
 mod route;
 mod silence;
@@ -64,7 +65,7 @@ pub(crate) async fn maintain(shared: Arc<WorkerShared>, shard: ShardId, runner: 
                 () = shared.leaders.until_outdated(leader.address, is_relayed) => None,
                 ended = serve(&shared, shard, leader, &mut route, kept, &runner) => Some(ended),
             };
-            withdraw_offers(&shared, shard).await;
+            withdraw_places(&shared, shard).await;
             match ended {
                 None => continue,
                 Some(Ok(left_open)) => lapsed = Some(left_open),
@@ -103,9 +104,9 @@ async fn serve(
     Ok((term, connections))
 }
 
-async fn withdraw_offers(shared: &WorkerShared, shard: ShardId) {
+async fn withdraw_places(shared: &WorkerShared, shard: ShardId) {
     let mut state = shared.state.lock_patiently().await;
-    state.offers.set_bid(shard, None);
+    state.places.forget(shard);
     state.load_changed();
 }
 
@@ -333,6 +334,7 @@ impl<'a> OpenSession<'a> {
         loop {
             if let Some(mut state) = shared.state.try_lock() {
                 self.control.update(&mut state, self.shard, self.starts_seen);
+                self.answer_asks(&mut state);
                 return Ok(state);
             }
             self.send_control()?;
@@ -439,10 +441,7 @@ impl<'a> OpenSession<'a> {
         let is_sending_work = self.starts_seen > self.starts_at_renewal;
         self.starts_at_renewal = self.starts_seen;
         state.outbox(self.shard).is_sending_work = is_sending_work;
-        if state.offers.has_backlog(self.shard) {
-            state.offers.withdraw_unanswered();
-            state.load_changed();
-        }
+        self.review_permit(&mut state);
         let load = state.load_for(self.shard, self.starts_seen);
         // The first load report makes the leader send work. So it must follow the failed checks on
         // the main connection, and is not sent on this one.
@@ -463,7 +462,7 @@ impl<'a> OpenSession<'a> {
     }
 
     fn is_in_use(&self, state: &StateGuard) -> bool {
-        state.offers.has_backlog(self.shard) || state.has_attempts_in(self.shard)
+        state.places.is_in_use(self.shard) || state.has_attempts_in(self.shard)
     }
 
     /// The next load report, or `None` if the leader already knows this load.
@@ -471,9 +470,7 @@ impl<'a> OpenSession<'a> {
         if self.reported.is_some_and(|last| last.load == load) {
             return None;
         }
-        outbox.believed_free = load.free;
-        let number = self.reported.map_or(0, |last| last.number + 1);
-        Some(*self.reported.insert(LoadReport { number, load }))
+        Some(self.report(load, outbox))
     }
 
     /// Carries out the leader's orders, and hands each newly started attempt to the runner, which is
@@ -542,7 +539,7 @@ impl<'a> OpenSession<'a> {
         }
     }
 
-    /// Returns the attempt, with any suspicion against it, unless it has been stopped already or handed back.
+    /// Returns the attempt, with any suspicion against it, unless it has been stopped already.
     fn admit(
         &mut self,
         start: Start,
@@ -552,10 +549,11 @@ impl<'a> OpenSession<'a> {
         self.starts_seen += 1;
         // The leader's order to wake may be behind this, or may have come before the rest began.
         self.control.is_woken |= self.control.rests_until.is_some();
-        state.offers.on_start(shard, start.share_rank);
         state.outbox(shard).is_sending_work = true;
         state.outbox(shard).believed_free -= 1;
-        if self.control.was_stopped(start.attempt) || state.hand_back_if_full(&start) {
+        if self.control.was_stopped(start.attempt) {
+            state.places.on_start(shard, start.attempt.task, start.share_rank);
+            state.load_changed();
             return None;
         }
         let signal = state.admit(&start);

@@ -30,12 +30,16 @@ pub(super) struct SlotEntry {
     pub(super) since: Instant,
     /// The time that it spent in each phase before that.
     pub(super) spent: Phases<Duration>,
+    /// How much of its time in the queue came before it last had a slot for long.
+    pub(super) forgiven_wait: Duration,
     /// The longest path from its start to its job's end, or zero if that is unknown.
     pub(super) expected: Duration,
     /// Whether it has ever held a slot and given it up.
     pub(super) has_held: bool,
     /// It carries on from an earlier attempt, and other tasks may be unable to end until it has run.
     pub(super) resumes: bool,
+    /// It came for a slot, and not for the queue. If it has to wait, that is because it was outranked.
+    pub(super) was_promised_slot: bool,
     /// How many ancestors its task has.
     pub(super) depth: u32,
     /// Whether it has a child that it has not seen end.

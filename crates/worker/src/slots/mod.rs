@@ -1,10 +1,10 @@
 //! Decides which attempts may compute. A free slot goes to the job with the best fair-share rank,
 //! and a job that is within its share may preempt one with a worse rank.
 
-mod crowding;
 mod entry;
 mod preemption;
 mod queue_depth;
+mod stranded;
 mod time_slicing;
 mod turns;
 
@@ -15,13 +15,14 @@ use std::{
     time::Duration,
 };
 
-use kiln_protocol::session::{FairShareRank, NodeLoad};
+use kiln_protocol::session::{FairShareRank, NodeLoad, RUN_LEASE};
 use kiln_types::{AttemptId, JobId, Phase, Phases};
 use tokio::time::Instant;
 
 pub(crate) use self::entry::AwayReason;
 use self::{
     entry::{LEAF, QueueKey, QueueReason, SlotEntry, SlotStatus},
+    preemption::Victim,
     queue_depth::QueueDepth,
     turns::{JobTurns, Turns},
 };
@@ -47,7 +48,7 @@ pub(crate) struct Slots {
     pub(crate) last_to_leave: Option<JobId>,
     request_count: u64,
     /// What [`Self::heaviest`] gives, until an attempt's status or a job's rank changes.
-    known_heaviest: OnceCell<Option<(FairShareRank, u32)>>,
+    known_heaviest: OnceCell<Option<Victim>>,
     peak: u32,
     turns: Turns,
     pub(crate) queue_depth: QueueDepth,
@@ -98,9 +99,11 @@ impl Slots {
             status: SlotStatus::Away(AwayReason::Fetching),
             since: now,
             spent: Phases::default(),
+            forgiven_wait: Duration::ZERO,
             expected: Duration::ZERO,
             has_held: false,
             resumes: false,
+            was_promised_slot: false,
             depth: 0,
             is_parent: false,
             lends: false,
@@ -124,6 +127,10 @@ impl Slots {
     /// Marks the attempt as a restarted parent or an overdue task, which queues as a woken one does.
     pub(crate) fn mark_resuming(&mut self, id: AttemptId) {
         self.entries.entry(id).and_modify(|entry| entry.resumes = true);
+    }
+
+    pub(crate) fn mark_promised(&mut self, id: AttemptId) {
+        self.entries.entry(id).and_modify(|entry| entry.was_promised_slot = true);
     }
 
     /// Counts an attempt as load on several slots, so that no other starts on those. One that has
@@ -256,10 +263,14 @@ impl Slots {
         if self.is_closed { 0 } else { self.count as i32 - self.demand }
     }
 
+    /// How many attempts it wants queued.
+    pub(crate) fn queue_target(&self) -> u32 {
+        if self.is_closed { 0 } else { self.queue_depth.target(Instant::now()) }
+    }
+
     /// How many more attempts it would take, to run or to queue.
     pub(crate) fn room(&self) -> u32 {
-        let ahead = if self.is_closed { 0 } else { self.queue_depth.target(Instant::now()) };
-        ahead.saturating_add_signed(self.free())
+        self.queue_target().saturating_add_signed(self.free())
     }
 
     /// Whether `count` is more than half of the slots.
@@ -272,33 +283,45 @@ impl Slots {
     pub(crate) fn rough_load(&self) -> NodeLoad {
         let free = self.free();
         if free <= 0 && self.jobs.len() <= FEW_JOBS {
-            return self.load(0);
+            return self.load(&[]);
         }
-        NodeLoad { free, ahead: self.queue_depth.target(Instant::now()), ..NodeLoad::default() }
+        NodeLoad { free, ahead: self.queue_target(), ..NodeLoad::default() }
     }
 
-    pub(crate) fn load(&self, starts_seen: u64) -> NodeLoad {
-        if self.is_closed {
-            return NodeLoad { starts_seen, ..NodeLoad::default() };
+    /// The load. `coming` lists the slots that are kept for tasks which have yet to arrive, with their ranks.
+    /// They bear only on the victim.
+    pub(crate) fn load(&self, coming: &[(FairShareRank, u32)]) -> NodeLoad {
+        let victim = match coming {
+            _ if self.is_closed => None,
+            [] => *self.known_heaviest.get_or_init(|| self.heaviest(&[])),
+            _ => self.heaviest(coming),
+        };
+        NodeLoad {
+            free: self.free(),
+            ahead: self.queue_target(),
+            heaviest: victim.map(|it| (it.rank, it.slots)),
+            victim_length: victim.map(|it| it.length).unwrap_or_default(),
+            ..NodeLoad::default()
         }
-        let (free, heaviest) = (self.free(), *self.known_heaviest.get_or_init(|| self.heaviest()));
-        let ahead = self.queue_depth.target(Instant::now());
-        NodeLoad { starts_seen, free, ahead, heaviest, is_offer: false }
     }
 
     /// Whether a queued attempt may soon be overdue, or the target queue depth has yet to decay to
     /// zero.
     pub(crate) fn needs_frequent_checks(&self) -> bool {
-        self.free() < 0 || self.load(0).ahead > 0
+        self.free() < 0 || self.queue_target() > 0
     }
 
     /// The attempts that have never run and have queued for too long, which should go to another
-    /// node. One that resumes stays, and gets turns.
+    /// node. One that resumes stays, and gets turns. One that has been outranked of its slot waits much longer,
+    /// since it [moves](Self::stranded) as soon as there is a better place.
     pub(crate) fn overdue(&self) -> Vec<AttemptId> {
         let queues = self.queued_jobs.iter().flat_map(|job| &self.jobs[job].queue);
-        let is_overdue = |since: Instant| since.elapsed() > self.queue_depth.window();
+        let limit = |id| match self.entries[id].was_promised_slot {
+            true => RUN_LEASE,
+            false => self.queue_depth.window(),
+        };
         let fresh = queues.filter(|(key, _)| key.reason == QueueReason::Fresh);
-        let overdue = fresh.filter(|(_, (_, since))| is_overdue(*since));
+        let overdue = fresh.filter(|(_, (id, since))| since.elapsed() > limit(id));
         overdue.map(|(_, &(id, _))| id).collect()
     }
 
@@ -352,6 +375,9 @@ impl Slots {
         }
         let lasted = now - std::mem::replace(&mut entry.since, now);
         entry.status.count(lasted, &mut entry.spent);
+        if entry.status == SlotStatus::Holding && lasted > stranded::WAIT_IS_OVER_AFTER {
+            entry.forgiven_wait = entry.spent[Phase::Queueing];
+        }
         if !matches!(to, SlotStatus::Queued(_)) {
             self.turns.lender.take_if(|lender| *lender == id);
         }

@@ -2,7 +2,8 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use kiln_types::{AttemptId, Phase};
+use kiln_protocol::session::Length;
+use kiln_types::{AttemptId, JobId, Phase};
 use tokio::time::Instant;
 
 use super::{
@@ -16,6 +17,16 @@ use crate::signal::SlotHold;
 const WOKEN_WAITS: Duration = Duration::from_millis(250);
 /// How long a parent that computes keeps its slot from a task that has begun, and how long it then lends it.
 const LOAN: Duration = Duration::from_secs(1);
+
+/// The job that a better-ranked new attempt would preempt.
+#[derive(Clone, Copy)]
+pub(super) struct Victim {
+    pub(super) rank: FairShareRank,
+    /// How many slots it will hold once the preemptions under way are complete.
+    pub(super) slots: u32,
+    /// The length of its shortest attempt here.
+    pub(super) length: Length,
+}
 
 impl Slots {
     /// A task that has begun cannot move to another node. So if all its job's slots here are held by
@@ -96,12 +107,11 @@ impl Slots {
         }
     }
 
-    /// The rank of the job that a better-ranked new attempt would preempt, and how many slots that
-    /// job will hold once the preemptions under way are complete.
+    /// The next victim, once the tasks that are `coming` have taken their slots.
     ///
     /// An attempt that waits for its module or its data keeps other work away, as one that computes
     /// does. So it counts too, or a user could fill the node with attempts that never become ready.
-    pub(super) fn heaviest(&self) -> Option<(FairShareRank, u32)> {
+    pub(super) fn heaviest(&self, coming: &[(FairShareRank, u32)]) -> Option<Victim> {
         let mut claims = BTreeMap::<_, usize>::new();
         for id in self.holders.keys().chain(&self.fetching) {
             *claims.entry(id.task.job).or_default() += 1;
@@ -109,15 +119,28 @@ impl Slots {
         for id in self.queued_jobs.iter().filter(|id| self.jobs[id].share_rank.entitled) {
             *claims.entry(*id).or_default() += self.jobs[id].queue.len();
         }
-        let mut claims =
-            Vec::from_iter(claims.iter().map(|(id, &it)| (self.jobs[id].share_rank, it)));
-        claims.sort_by_key(|(share_rank, _)| share_rank.sort_key());
-        let served = claims.into_iter().scan(self.count, |left, (share_rank, claimed)| {
+        let present = claims.iter().map(|(&id, &it)| (self.jobs[&id].share_rank, it, Some(id)));
+        let coming = coming.iter().map(|&(rank, slots)| (rank, slots as usize, None));
+        let mut claims = Vec::from_iter(present.chain(coming));
+        claims.sort_by_key(|(rank, ..)| rank.sort_key());
+        let served = claims.into_iter().scan(self.count, |left, (rank, claimed, job)| {
             let slots = claimed.min(*left);
             *left -= slots;
-            (slots > 0).then_some((share_rank, slots as u32))
+            (slots > 0).then_some((rank, slots as u32, job))
         });
-        served.last()
+        let (rank, slots, job) = served.last()?;
+        Some(Victim { rank, slots, length: job.map_or(Length::MAX, |it| self.least_length_in(it)) })
+    }
+
+    /// An attempt that has already run for longer than was expected is likely to run on. A parent has all its
+    /// ancestors waiting for it.
+    fn least_length_in(&self, job: JobId) -> Length {
+        let present = self.holders.keys().chain(&self.fetching).filter(|id| id.task.job == job);
+        let lengths = present.map(|id| &self.entries[id]).map(|entry| match entry.is_parent {
+            true => Length::MAX,
+            false => Length::of(entry.expected.max(entry.time_in(Phase::Computing))),
+        });
+        lengths.min().unwrap_or_default()
     }
 
     /// The holder to preempt: of the worst-ranked job's attempts, the one with the shortest path

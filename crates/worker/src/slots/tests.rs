@@ -56,6 +56,20 @@ async fn a_small_job_suspends_the_youngest_which_stands_still_and_then_resumes_f
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_task_is_stranded_by_one_long_wait_and_not_by_many_short_ones() {
+    let slots = &mut Slots::new(1);
+    let long = large(slots);
+    for (wait, is_stranded) in [1, 2, 3, 4, 6].map(|it| (SECOND * it, it == 6)) {
+        advance(SECOND).await;
+        let newcomer = small(slots);
+        slots.request(long);
+        advance(wait).await;
+        assert_eq!(slots.stranded().any(|it| it == long), is_stranded);
+        slots.remove(newcomer);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_over_its_share_preempts_nothing_but_gets_the_next_slot_before_a_heavier() {
     let slots = &mut Slots::new(1);
     let [holder, _] = [large(slots), large(slots)];
@@ -76,7 +90,7 @@ async fn a_stopped_attempt_keeps_its_slot_until_it_has_gone_and_then_leaves_noth
     assert!(is(slots, next, SlotHold::Held));
     [withdrawn, next].into_iter().for_each(|id| slots.remove(id));
     assert!(slots.entries.is_empty() && slots.jobs.is_empty() && slots.queued_jobs.is_empty());
-    assert_eq!(slots.load(0).free, 1);
+    assert_eq!(slots.load(&[]).free, 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -84,12 +98,12 @@ async fn a_wait_for_data_lends_the_slot_but_asks_for_no_other_work() {
     let slots = &mut Slots::new(1);
     let reader = large(slots);
     slots.release_slot(reader, AwayReason::Fetching);
-    assert_eq!(slots.load(0).free, 0);
+    assert_eq!(slots.load(&[]).free, 0);
     let other = large(slots);
     assert!(is(slots, other, SlotHold::Held));
     slots.release_slot(reader, AwayReason::Waiting);
     slots.release_slot(other, AwayReason::Waiting);
-    assert_eq!(slots.load(0).free, 1);
+    assert_eq!(slots.load(&[]).free, 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -116,7 +130,7 @@ async fn attempts_that_never_become_ready_do_not_keep_a_lighter_user_away() {
     for id in [large(slots), large(slots)] {
         slots.release_slot(id, AwayReason::Fetching);
     }
-    let load = slots.load(0);
+    let load = slots.load(&[]);
     assert_eq!((load.free, load.heaviest.map(|(job, slots)| (job.user, slots))), (0, Some((1, 2))));
 }
 
@@ -126,7 +140,7 @@ async fn a_large_job_offers_only_the_slots_that_lighter_ones_have_not_claimed() 
     for id in [large(slots), large(slots)] {
         slots.release_slot(id, AwayReason::Fetching);
     }
-    let heaviest = |slots: &Slots| slots.load(0).heaviest.map(|(job, slots)| (job.user, slots));
+    let heaviest = |slots: &Slots| slots.load(&[]).heaviest.map(|(job, slots)| (job.user, slots));
     small(slots);
     assert_eq!(heaviest(slots), Some((1, 1)));
     small(slots);

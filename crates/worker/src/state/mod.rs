@@ -7,9 +7,9 @@ mod lock;
 mod mailbox;
 mod memory;
 mod memory_turn;
-mod offers;
 mod ordering;
 mod outbox;
+mod places;
 #[cfg(test)]
 mod tests;
 mod turn_gate;
@@ -33,7 +33,7 @@ use self::{
     mailbox::Mailbox,
     memory::MemoryUsage,
     memory_turn::MemoryTurns,
-    offers::Offers,
+    places::Places,
     turn_gate::{Pass, TurnGate},
 };
 pub(crate) use self::{
@@ -59,7 +59,7 @@ pub(crate) struct WorkerState {
     /// The live attempts. An attempt is removed as soon as it is stopped.
     pub(crate) attempts: BTreeMap<AttemptId, AttemptState>,
     pub(crate) slots: Slots,
-    pub(crate) offers: Offers,
+    pub(crate) places: Places,
     pub(crate) waiting_parents: WaitingParents,
     pub(crate) memory: MemoryUsage,
     memory_turns: MemoryTurns,
@@ -140,7 +140,7 @@ impl WorkerState {
         Self {
             attempts: BTreeMap::new(),
             slots: Slots::new(config.info.slots),
-            offers: Offers::new(shard_count, u64::from_le_bytes(config.info.node.id.0)),
+            places: Places::new(shard_count, u64::from_le_bytes(config.info.node.id.0)),
             waiting_parents: WaitingParents::new(config.max_waiting_guests),
             memory: MemoryUsage::new(config.info.memory_bytes),
             memory_turns: MemoryTurns::default(),
@@ -177,38 +177,26 @@ impl WorkerState {
     pub(crate) fn load_changed(&mut self) {
         let shard_count = self.outboxes.len() as u16;
         let freed_by = self.slots.last_to_leave.map(|job| job.shard(shard_count));
-        self.offers.settle(|| self.slots.room(), freed_by);
+        self.places.settle(|| self.slots.room(), freed_by);
         for shard in ShardId::all(shard_count) {
             self.outbox(shard).needs_wake |= self.wants_load(shard);
         }
     }
 
     /// Whether to report a change of load at once, and not with the next renewal. That is so for a leader
-    /// with a backlog, and for one that is sending work unless it knows that most slots are free. One that
-    /// believes in a slot that has gone must hear too, or it would queue a task here while others are idle.
+    /// with a backlog or a place, and for one that is sending work unless it knows that most slots are free.
+    /// One that may send work without asking must hear when it no longer may.
     pub(crate) fn wants_load(&self, shard: ShardId) -> bool {
         let ShardOutbox { is_sending_work, believed_free, .. } =
             self.outboxes[usize::from(shard.0)];
-        let free = self.slots.free() - self.offers.kept_from(shard);
-        self.offers.has_backlog(shard)
+        let free = self.slots.free() - self.places.kept_from(shard);
+        self.places.is_in_use(shard)
             || is_sending_work && !self.slots.are_most(free.min(believed_free))
-            || believed_free > 0 && free <= 0
+            || believed_free > 0 && (free <= 0 || self.places.spare(&self.slots) == 0)
     }
 
     pub(crate) fn load_for(&self, shard: ShardId, starts_seen: u64) -> NodeLoad {
-        self.offers.as_seen_by(shard, self.slots.load(starts_seen))
-    }
-
-    /// Releases an attempt that has just arrived, if it could start sooner elsewhere. Says whether it has.
-    pub(crate) fn hand_back_if_full(&mut self, start: &Start) -> bool {
-        let must_stay = start.has_open_children || start.is_overdue;
-        if must_stay || self.slots.has_place_for(&start.share_rank, start.may_suspend_modest) {
-            return false;
-        }
-        tracing::debug!(attempt = %start.attempt, "handing back an attempt for want of a slot");
-        self.outbox_of(start.attempt).push(start.attempt, start.share_rank.user, Action::Release);
-        self.load_changed();
-        true
+        NodeLoad { starts_seen, ..self.places.load_for(shard, &self.slots) }
     }
 
     /// The shard's leaves that should move, if there is a better place for them.
@@ -220,7 +208,12 @@ impl WorkerState {
     /// Registers an attempt that a leader has assigned to this node.
     pub(crate) fn admit(&mut self, start: &Start) -> Arc<AttemptSignal> {
         let (id, signal) = (start.attempt, Arc::<AttemptSignal>::default());
+        let was_kept = self.places.on_start(self.shard_of(id), id.task, start.share_rank);
+        let has_slot = self.slots.free() > 0 || was_kept && self.slots.queue_target() == 0;
         self.slots.admit(id, signal.clone(), start.share_rank);
+        if has_slot {
+            self.slots.mark_promised(id);
+        }
         self.slots.set_expected_path(id, start.hint.path.into());
         self.slots.set_depth(id, start.depth);
         self.slots.set_cores(id, kiln_command::cores_of(&start.spec) as usize);

@@ -45,7 +45,8 @@ pub(crate) struct ShardOutbox {
     pub(crate) drained: Arc<Notify>,
     /// Whether the leader has lately sent work, and so may be about to send more.
     pub(crate) is_sending_work: bool,
-    /// The free slots in the last report, less the attempts that the leader has sent since.
+    /// The free slots in the last report, less the attempts that the leader has sent since. It is zero if
+    /// the leader must ask before it uses any.
     pub(crate) believed_free: i32,
     /// The events after number `applied`, of which this session has sent the first `sent`.
     unapplied: VecDeque<QueuedEvent>,

@@ -58,7 +58,6 @@ fn start_of(user: u8) -> Start {
         suspicion: None,
         has_open_children: false,
         is_overdue: false,
-        may_suspend_modest: false,
         times_put_out: 0,
         turns_outlasted: 0,
         displacement: 0,
