@@ -5,7 +5,7 @@
 //! sibling that had ended when its parent last woke, and a parent's end on all of its children.
 
 use kiln_ledger::{Job, Task};
-use kiln_protocol::watch::{Fate, TaskHistory, TaskStatus};
+use kiln_protocol::watch::{AttemptRecord, Fate, TaskHistory, TaskStatus};
 use kiln_types::{LastRun, NodeId, Phase, ProfileId, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -40,10 +40,10 @@ impl TaskFacts {
         let attempt = attempts.iter().find(|it| it.fate == Fate::Accepted).or(attempts.last());
         let has_succeeded = status == TaskStatus::Succeeded;
         let was_brief =
-            has_succeeded && attempts.iter().all(|it| it.phases[Phase::Computing].ms() < BRIEF_MS);
+            has_succeeded && attempt.is_none_or(|it| computing_time(task, it).ms() < BRIEF_MS);
         Self {
             hinted: task.hint.last_run,
-            attempt: attempt.map(|it| (it.node, it.phases[Phase::Computing])),
+            attempt: attempt.map(|it| (it.node, computing_time(task, it))),
             has_succeeded,
             // A brief leaf with no object arguments needs neither an early start nor a particular node.
             has_use_for_hint: !was_brief
@@ -53,6 +53,25 @@ impl TaskFacts {
             woke,
             ended,
         }
+    }
+}
+
+/// How long the task computes, by this attempt. One that follows a lost attempt may have replayed much of the work,
+/// and the lost one reported no times. If a long task were taken for a short one, the next job would start it last.
+fn computing_time(task: &Task, attempt: &AttemptRecord) -> Span {
+    let measured = attempt.phases[Phase::Computing];
+    let mut lost = task
+        .history
+        .attempts
+        .iter()
+        .filter(|it| it.ended <= attempt.began && it.number < attempt.number)
+        .peekable();
+    match task.hint.last_run {
+        _ if lost.peek().is_none() => measured,
+        Some(earlier) => measured.max(earlier.computed),
+        // A parent's attempts have mostly waited.
+        None if task.has_children() => measured,
+        None => measured + lost.map(|it| it.ended - it.began).sum(),
     }
 }
 

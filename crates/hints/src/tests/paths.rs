@@ -60,7 +60,8 @@ impl Rig {
     }
 
     fn send_event(&mut self, task: &str, mut action: Action) {
-        let attempt = AttemptId { task: self.tasks[task], number: 1 };
+        let task = self.tasks[task];
+        let attempt = AttemptId { task, number: self.ledger.task(task).unwrap().attempts };
         let count = self.ledger.task(attempt.task).unwrap().children().len() as u64;
         match &mut action {
             Action::Spawn(spawn) => spawn.commands.count = count + 1,
@@ -124,6 +125,22 @@ fn a_path_takes_in_what_was_spawned_after_a_task_ended_and_what_its_ancestors_th
     rig.finish("root", 62, 2);
     assert_eq!(rig.paths_s(), [vec![1 + 20 + 2, 5 + 3 + 2, 20 + 2], vec![5 + 3 + 2]]);
     assert_eq!(rig.profile().unwrap().root.run.span, seconds(23));
+}
+
+#[test]
+fn a_long_task_that_was_restarted_near_its_end_is_not_taken_for_a_short_one() {
+    for (hint, path_s) in [(None, 29 + 1), (Some(earlier_library()), 20)] {
+        let mut rig = Rig::new();
+        let run = hint.map(|it| LastRun { computed: seconds(20), children: None, ..it });
+        let task = rig.spawn("root", "unit", None, run.map(Hint::from).unwrap_or_default());
+        rig.apply(LedgerCommand::Assign { task, node: rig.node });
+        rig.ledger.stamp(29_000_000);
+        rig.send_event("unit", Action::Interrupt);
+        rig.apply(LedgerCommand::Assign { task, node: rig.node });
+        rig.finish("unit", 30, 1);
+        rig.finish("root", 30, 0);
+        assert_eq!(rig.paths_s(), [[path_s]]);
+    }
 }
 
 fn earlier_library() -> LastRun {
