@@ -53,3 +53,8 @@ Every farm must give each user a new credential after such a recovery, and make 
 - **A revoked node can call a node that has heard from nobody.** That node's disk is the same as if nothing had been revoked, and it must answer other nodes, or no shard could elect the leader that would tell it. So no rule on that node can keep the one out and let the others in. The case is narrower now: a node that ever heard of the revocation remembers it beside its credential, even if its data is emptied or put back.
 - **`revoke` of a node fails while a shard has no quorum.** That shard may be serving on the other side of a cut, so success would be untrue.
 - **A pool's token and a copy of shard 0's disk make that pool's credentials.** The token must outlive a power cut, so the cluster's half must be on a disk, or derived from what is. Only a list of every pool node's key, sent to all nodes at each join, would show a forgery. [A node's token is safe](bugs/token-and-old-disk-make-a-credential.md).
+
+## Checks that changed
+
+Five tests in which a user's credential outlives a restore or a forcing, and the seeded test of restores, now give `--keep-credentials`.
+The script `one-users-pinned-job-stops-every-restore` reads a user's file with her credential from before the restore, so its copy gives her a new one first.
