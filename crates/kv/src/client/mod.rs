@@ -1,14 +1,17 @@
 //! Reads and writes keys on their hosts.
 //!
-//! A write goes to all of a shard's hosts, and returns once two have it. A read asks one host, and
-//! then the others for the keys that it did not have. So no single host that is slow, down or empty
-//! causes a miss. While reads keep finding nothing, a small read asks all the hosts at once, which
-//! saves a round trip.
+//! A write goes to all of a shard's hosts, and returns once two have it. A key is missing once all the
+//! hosts but one lack it. So no single host that is slow, down or empty causes a miss. A read asks one
+//! host first, unless it is small and reads keep finding nothing. It asks the last host only in place
+//! of one that is slow or fails.
 //!
 //! Each call goes to several hosts, so small reads and small writes that overlap share their calls.
 //! A node that is no host has one of them do all this for it (`relayed`).
 
+mod quorum;
 mod relayed;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,23 +33,31 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use self::quorum::{KeyReplies, QuorumRead, read_quorum};
 use crate::{
     Directory, Key, KvEntry, Lookup, MAX_BYTES_PER_KEY,
     set::{OnConflict, SetValue, Use, ValueSet},
     wire::{BATCH_BYTES, GetSets, MergeSets, next_batch},
 };
 
-/// How long the first host has to answer before the others are asked.
+/// How long a host has to answer before all the others are asked.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 /// A miss costs a task's whole run, so hosts that are only busy or just starting are waited for.
 const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 const PROBE_PAUSE: Duration = Duration::from_millis(500);
-/// A lookup of more keys never asks every host at once, since each would send all that it found.
+/// A lookup of more keys never begins with several hosts, since each would send all that it found.
 const FEW_KEYS: usize = 16;
-/// A larger write is not batched with others, and nor is a lookup of more than [`FEW_KEYS`].
+/// A lookup of more than [`FEW_KEYS`] is batched with others only if it is expected to find nothing, and has
+/// no more keys than this. A cold build's parents make hundreds of such lookups at once.
+const BATCHED_MISSES: usize = 128;
+/// A larger write is not batched with others.
 const SMALL_WRITE_BYTES: usize = 16 << 10;
-/// The longest that a small lookup or write waits for others to share its calls.
-const BATCH_LOOKUPS_FOR: Duration = Duration::from_millis(4);
+/// The longest that a small lookup waits for others to share its calls is this for each shard, within
+/// these limits. A batch calls every shard's hosts.
+const BATCH_LOOKUPS_PER_SHARD: Duration = Duration::from_millis(1);
+const BATCH_LOOKUPS_AT_LEAST: Duration = Duration::from_millis(4);
+const BATCH_LOOKUPS_AT_MOST: Duration = Duration::from_millis(10);
+/// The longest that a small write does.
 const BATCH_WRITES_FOR: Duration = Duration::from_millis(10);
 const CONFIRMED_COPIES: usize = 2;
 /// What a persistent write waits before each further try.
@@ -66,8 +77,6 @@ pub struct Kv(Arc<KvInner>);
 struct KvInner {
     network: Network,
     directory: Arc<dyn Directory>,
-    /// Picks the host to ask first. It moves on when that host is slow or fails.
-    turn: AtomicUsize,
     relay: relayed::RelayChoice,
     /// Whether the latest lookup found none of its keys.
     expects_misses: AtomicBool,
@@ -75,48 +84,34 @@ struct KvInner {
     silent: Mutex<BTreeSet<ShardId>>,
     background: Arc<Semaphore>,
     /// Indexed by shard.
-    batchers: Vec<ShardBatchers>,
+    shards: Vec<ShardClient>,
 }
 
-struct ShardBatchers {
+struct ShardClient {
+    /// Picks the host to ask first. It moves so that one which was slow or failed comes last.
+    turn: AtomicUsize,
     lookups: Arc<Batcher<Vec<Key>, Vec<KeyReplies>>>,
     writes: Arc<Batcher<Vec<(Key, ValueSet)>, bool>>,
-}
-
-/// What the hosts have said of one key so far.
-#[derive(Clone, Default)]
-struct KeyReplies {
-    set: ValueSet,
-    /// Some host has answered that it does not have the key.
-    is_missing_on_a_host: bool,
-    /// Some host had no room for it in its answer.
-    is_deferred: bool,
-}
-
-impl KeyReplies {
-    fn is_found(&self) -> bool {
-        !self.set.0.is_empty()
-    }
 }
 
 impl Kv {
     /// A client that finds hosts through `directory`.
     pub fn new(network: Network, directory: Arc<dyn Directory>) -> Self {
-        let turn = AtomicUsize::new(usize::from(rand::random::<u16>()));
         let background = Arc::new(Semaphore::new(BACKGROUND_BYTES));
-        let batchers = ShardId::all(directory.shard_count()).map(|_| ShardBatchers {
-            lookups: Batcher::new(BATCH_LOOKUPS_FOR),
+        let gap = BATCH_LOOKUPS_PER_SHARD * directory.shard_count().into();
+        let shards = ShardId::all(directory.shard_count()).map(|_| ShardClient {
+            turn: AtomicUsize::new(usize::from(rand::random::<u16>())),
+            lookups: Batcher::new(gap.clamp(BATCH_LOOKUPS_AT_LEAST, BATCH_LOOKUPS_AT_MOST)),
             writes: Batcher::new(BATCH_WRITES_FOR),
         });
         Self(Arc::new(KvInner {
             network,
             directory,
-            turn,
             relay: relayed::RelayChoice::default(),
             expects_misses: AtomicBool::new(false),
             silent: Mutex::default(),
             background,
-            batchers: batchers.collect(),
+            shards: shards.collect(),
         }))
     }
 
@@ -137,7 +132,7 @@ impl Kv {
             let (count, sets) = (writes.len(), writes.into_iter().flatten().collect());
             vec![this.merge(sets, OnConflict::Replace).await; count]
         };
-        self.0.batchers[usize::from(shard.0)].writes.call(sets, write_all).await == Some(true)
+        self.0.shards[usize::from(shard.0)].writes.call(sets, write_all).await == Some(true)
     }
 
     /// Like [`Self::put`], but retries for up to half a minute. Hosts are slowest during a large
@@ -193,7 +188,8 @@ impl Kv {
     }
 
     async fn get_in(&self, shard: ShardId, keys: &[Key], max_bytes: usize) -> Vec<KeyReplies> {
-        if keys.len() <= FEW_KEYS {
+        let expects_misses = self.0.expects_misses.load(Relaxed);
+        if keys.len() <= if expects_misses { BATCHED_MISSES } else { FEW_KEYS } {
             let this = self.clone();
             let ask_for_all = move |lookups: Vec<Vec<Key>>| async move {
                 let max_bytes = if lookups.len() == 1 { max_bytes } else { BATCH_BYTES };
@@ -201,7 +197,7 @@ impl Kv {
                     this.ask_shard(shard, &lookups.concat(), max_bytes).await.into_iter();
                 lookups.iter().map(|keys| replies.by_ref().take(keys.len()).collect()).collect()
             };
-            let batcher = &self.0.batchers[usize::from(shard.0)].lookups;
+            let batcher = &self.0.shards[usize::from(shard.0)].lookups;
             let replies = batcher.call(keys.to_vec(), ask_for_all).await.unwrap_or_default();
             // Other lookups' values may have filled the answer.
             if replies.iter().any(|it| !it.is_deferred) {
@@ -212,30 +208,22 @@ impl Kv {
     }
 
     async fn ask_shard(&self, shard: ShardId, keys: &[Key], max_bytes: usize) -> Vec<KeyReplies> {
-        let mut all_replies = vec![KeyReplies::default(); keys.len()];
-        let mut hosts = self.0.directory.hosts(shard).await;
-        let mut quorum = read_quorum(hosts.len());
-        let turn = self.0.turn.load(Relaxed);
-        let Some(first) = turn.checked_rem(hosts.len()) else { return all_replies };
-        if keys.len() > FEW_KEYS || !self.0.expects_misses.load(Relaxed) {
-            if self
-                .ask(&hosts[first..=first], 1, HEDGE_AFTER, keys, max_bytes, &mut all_replies)
-                .await
-            {
-                hosts.remove(first);
-                quorum -= 1;
-            } else {
-                self.0.turn.store(turn + 1, Relaxed);
+        let hosts = self.0.directory.hosts(shard).await;
+        let turn = &self.0.shards[usize::from(shard.0)].turn;
+        let mut read = QuorumRead::new(&self.0.network, &hosts, turn, keys, max_bytes);
+        let (first_count, limit) = match self.0.silent.lock().contains(&shard) {
+            true => (hosts.len(), HEDGE_AFTER),
+            false if keys.len() <= FEW_KEYS && self.0.expects_misses.load(Relaxed) => {
+                (read_quorum(hosts.len()), ANSWER_WITHIN)
             }
-        }
-        let (is_silent, quorum) = (self.0.silent.lock().contains(&shard), quorum.max(1));
-        let limit = if is_silent { HEDGE_AFTER } else { ANSWER_WITHIN };
-        let is_answered = self.ask(&hosts, quorum, limit, keys, max_bytes, &mut all_replies).await;
-        if !is_answered && hosts.len() >= quorum && self.0.silent.lock().insert(shard) {
+            false => (1, ANSWER_WITHIN),
+        };
+        let is_answered = timeout(limit, read.run(first_count)).await == Ok(true);
+        if !is_answered && !hosts.is_empty() && self.0.silent.lock().insert(shard) {
             tokio::spawn(self.clone().await_hosts(shard, keys[0]));
         }
-        self.0.expects_misses.store(!all_replies.iter().any(KeyReplies::is_found), Relaxed);
-        all_replies
+        self.0.expects_misses.store(!read.replies.iter().any(KeyReplies::is_found), Relaxed);
+        read.replies
     }
 
     /// Takes `shard` off the silent list once enough of its hosts answer, however slowly. Lookups
@@ -254,43 +242,6 @@ impl Kv {
             sleep(PROBE_PAUSE).await;
         }
         self.0.silent.lock().remove(&shard);
-    }
-
-    /// Asks `hosts` for the keys that are neither found nor deferred yet. Says whether, within
-    /// `limit`, all of those were found or `quorum` hosts answered.
-    async fn ask(
-        &self,
-        hosts: &[SocketAddr],
-        mut quorum: usize,
-        limit: Duration,
-        keys: &[Key],
-        max_bytes: usize,
-        all_replies: &mut [KeyReplies],
-    ) -> bool {
-        let open = keys.iter().zip(all_replies).filter(|(_, it)| !it.is_found() && !it.is_deferred);
-        let (keys, mut open): (Vec<Key>, Vec<_>) = open.unzip();
-        let call = GetSets { keys, max_bytes };
-        let calls: FuturesUnordered<_> =
-            hosts.iter().map(|&host| call_host(&self.0.network, host, &call)).collect();
-        let mut replies = std::pin::pin!(calls.take_until(sleep(limit)));
-        while quorum > 0 && !open.iter().all(|it| it.is_found()) {
-            let Some(reply) = replies.next().await else { return false };
-            let Ok(Ok(sets)) = reply else { continue };
-            // A host that answers for no key at all must not defer them all for ever.
-            if sets.is_empty() {
-                continue;
-            }
-            let mut sets = sets.into_iter();
-            for key_replies in &mut open {
-                match sets.next() {
-                    None => key_replies.is_deferred = true,
-                    Some(set) if set.0.is_empty() => key_replies.is_missing_on_a_host = true,
-                    Some(set) => key_replies.set.merge(set, OnConflict::KeepExisting),
-                }
-            }
-            quorum -= 1;
-        }
-        true
     }
 
     /// Says whether enough hosts took all the sets.
@@ -352,11 +303,6 @@ impl Kv {
     }
 }
 
-/// How many hosts a read must hear from, so that it sees every confirmed write.
-fn read_quorum(host_count: usize) -> usize {
-    (host_count + 1).saturating_sub(CONFIRMED_COPIES).max(1)
-}
-
 fn sets_of(user: &str, entries: Vec<KvEntry>) -> Vec<(Key, ValueSet)> {
     let written = Use::now(user);
     let fitting = entries.into_iter().filter(|it| it.value.len() <= MAX_BYTES_PER_KEY);
@@ -379,51 +325,5 @@ async fn call_host<C: Call>(
     match network.call(host, call).await {
         Err(NetError::Closed) => network.call(host, call).await,
         outcome => outcome,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use kiln_net::{Role, Router, testing::Hub};
-
-    use super::*;
-
-    struct Hosts(Vec<SocketAddr>);
-
-    #[async_trait::async_trait]
-    impl Directory for Hosts {
-        fn shard_count(&self) -> u16 {
-            1
-        }
-
-        async fn hosts(&self, _: ShardId) -> Vec<SocketAddr> {
-            self.0.clone()
-        }
-
-        fn hosted_here(&self) -> Vec<ShardId> {
-            Vec::new()
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn hosts_that_were_silent_are_waited_for_again_once_they_are_only_slow() {
-        let (hub, delay) = (Hub::new(), Arc::new(Mutex::new(Duration::from_secs(60))));
-        let serve = |name| {
-            let (host, delay, mut router) =
-                (hub.endpoint(name, Role::Node), delay.clone(), Router::new());
-            router.on_call(move |_, _: GetSets| {
-                let answered = sleep(*delay.lock());
-                let value = SetValue { id: 0, bytes: "value".into(), uses: vec![Use::now("ada")] };
-                futures::FutureExt::map(answered, |()| Ok(vec![ValueSet(vec![value])]))
-            });
-            host.serve(router);
-            host.address()
-        };
-        let hosts = Arc::new(Hosts(["n0", "n1", "n2"].map(serve).into()));
-        let kv = Kv::new(hub.endpoint("client", Role::Node).network(), hosts);
-        assert_eq!(kv.get("ada", &[Key([0; 32])], 0).await, [Lookup::Missing]);
-        *delay.lock() = Duration::from_secs(1);
-        sleep(Duration::from_secs(10)).await;
-        assert_eq!(kv.get("ada", &[Key([0; 32])], 0).await, [Lookup::Found(vec!["value".into()])]);
     }
 }

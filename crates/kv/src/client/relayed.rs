@@ -3,8 +3,12 @@
 //! A few keys belong to dozens of hosts, and a miss must ask most of those. Through the relay that takes
 //! one call on one connection, however many shards there are. `host/relay.rs` is the other side. The relay
 //! is only a shortcut: a node that gets no timely answer asks the hosts, and next time another relay.
+//!
+//! A host has connections to the others anyway. But one leader's lookups seldom overlap, while those of
+//! all leaders and nodes do. So a host uses the relay too, for a stream of lookups that each span shards.
 
 use std::{
+    collections::VecDeque,
     future::pending,
     pin::pin,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -16,7 +20,7 @@ use kiln_types::ShardId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::{ANSWER_WITHIN, Kv, call_host, sets_of, size_bytes};
+use super::{ANSWER_WITHIN, FEW_KEYS, HEDGE_AFTER, Kv, call_host, sets_of, size_bytes};
 use crate::{
     Key, KvEntry, Lookup,
     wire::{BATCH_KEYS, HostUnavailable, RELAYED_BYTES, RelayKeys, RelaySets},
@@ -26,17 +30,33 @@ use crate::{
 const BYPASS_AFTER: Duration = Duration::from_secs(1);
 /// For how long a node reads from the hosts themselves, once it has had a reason to.
 const READS_DIRECTLY_FOR: Duration = Duration::from_secs(10);
+/// For how long a node goes by its last look at whether it is a host.
+const KNOWS_ROLE_FOR: Duration = Duration::from_secs(10);
+/// A host's lookups are a stream if this many of them come within `STREAM_WITHIN`.
+const STREAM_LOOKUPS: usize = 8;
+const STREAM_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct RelayChoice {
     /// It starts the same on every node, and moves on when that host fails.
     turn: AtomicUsize,
     reads_directly_until: Mutex<Option<Instant>>,
+    is_host_until: Mutex<Option<Instant>>,
+    /// When this host made its latest small lookups that span shards.
+    scattered_lookups: Mutex<VecDeque<Instant>>,
 }
 
 impl RelayChoice {
     fn read_directly_for_a_while(&self) {
         *self.reads_directly_until.lock() = Some(Instant::now() + READS_DIRECTLY_FOR);
+    }
+
+    /// Notes a small lookup that spans shards, and says whether it is part of a stream.
+    fn is_in_stream(&self) -> bool {
+        let (mut lookups, now) = (self.scattered_lookups.lock(), Instant::now());
+        lookups.push_back(now);
+        lookups.len() > STREAM_LOOKUPS
+            && lookups.pop_front().is_some_and(|it| now - it < STREAM_WITHIN)
     }
 }
 
@@ -47,12 +67,10 @@ impl Kv {
     /// [`Lookup::Deferred`], but never all of them.
     pub async fn get(&self, user: &str, keys: &[Key], max_bytes: usize) -> Vec<Lookup> {
         let directly = || Box::pin(self.get_directly(user, keys, max_bytes));
-        if !(1..=BATCH_KEYS).contains(&keys.len()) || self.reads_directly() {
-            return directly().await;
-        }
+        let Some(patience) = self.patience_with_relay(keys) else { return directly().await };
         let turn = self.0.relay.turn.load(Relaxed);
         let mut relayed = pin!(self.get_by_relay(turn, user, keys, max_bytes));
-        match timeout(BYPASS_AFTER, &mut relayed).await {
+        match timeout(patience, &mut relayed).await {
             Ok(Some(lookups)) => return lookups,
             Ok(None) => return directly().await,
             Err(_) => {}
@@ -72,16 +90,28 @@ impl Kv {
         }
     }
 
-    /// A host has connections to the others anyway.
-    fn reads_directly(&self) -> bool {
-        if self.0.relay.reads_directly_until.lock().is_some_and(|it| Instant::now() < it) {
-            return true;
+    /// How long to wait for the relay alone, or `None` if it is not to be asked.
+    fn patience_with_relay(&self, keys: &[Key]) -> Option<Duration> {
+        let is_shunned =
+            self.0.relay.reads_directly_until.lock().is_some_and(|it| Instant::now() < it);
+        if is_shunned || !(1..=BATCH_KEYS).contains(&keys.len()) {
+            return None;
         }
-        let is_host = !self.0.directory.hosted_here().is_empty();
-        if is_host {
-            self.0.relay.read_directly_for_a_while();
+        if !self.is_host() {
+            return Some(BYPASS_AFTER);
         }
-        is_host
+        let shard_of = |key: &Key| key.shard(self.0.directory.shard_count());
+        let is_scattered =
+            keys.len() <= FEW_KEYS && keys.iter().any(|it| shard_of(it) != shard_of(&keys[0]));
+        (is_scattered && self.0.relay.is_in_stream()).then_some(HEDGE_AFTER)
+    }
+
+    fn is_host(&self) -> bool {
+        let (mut until, now) = (self.0.relay.is_host_until.lock(), Instant::now());
+        if until.is_none_or(|it| it <= now) {
+            *until = (!self.0.directory.hosted_here().is_empty()).then_some(now + KNOWS_ROLE_FOR);
+        }
+        until.is_some()
     }
 
     async fn get_by_relay(

@@ -95,7 +95,7 @@ impl Explainer {
                 |job: &CachedCalls| Vec::from_iter(job.calls.iter().map(CallSummary::of));
             jobs.iter().flat_map(|job| history::entries(job, &summaries(job))).collect()
         });
-        self.kv.put(&user, entries.await.unwrap_or_default()).await;
+        self.kv.put_batched(&user, entries.await.unwrap_or_default()).await;
     }
 
     pub(crate) async fn explain(self: &Arc<Self>, job: CachedCalls) -> Misses {
