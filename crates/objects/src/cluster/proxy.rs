@@ -67,7 +67,7 @@ impl Cluster {
 
     async fn call_proxy(&self, proxy: SocketAddr, batch: Vec<UnsentRequest>) {
         let (requests, replies): (_, Vec<_>) = batch.into_iter().unzip();
-        let answers = self.try_shortcut(proxy, &FetchByProxy(requests)).await.unwrap_or_default();
+        let answers = self.try_proxy(proxy, &FetchByProxy(requests)).await.unwrap_or_default();
         for (reply, answer) in replies.into_iter().zip(answers) {
             if let Some(answer) = answer {
                 _ = reply.send(answer);
