@@ -34,7 +34,7 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 use tokio::{
-    runtime::{Builder, Handle, Runtime},
+    runtime::{Builder, Handle},
     signal::unix::{SignalKind, signal},
     sync::mpsc,
 };
@@ -75,9 +75,10 @@ pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
     // switches.
     set_scheduling_policy(libc::SCHED_BATCH);
     let control = Builder::new_current_thread().enable_all().build()?;
-    let bulk = data_runtime(&config, "bulk", BULK_NICENESS)?;
-    let express = data_runtime(&config, "express", EXPRESS_NICENESS)?;
-    kiln_net::express::install(express.handle().clone());
+    let bulk =
+        data_runtime("bulk", (config.slots as usize).div_ceil(4).clamp(2, 8), BULK_NICENESS)?;
+    let express_count = (config.slots as usize).div_ceil(8).clamp(1, 8);
+    kiln_net::express::install(data_runtime("express", express_count, EXPRESS_NICENESS)?);
     let mut raft = Builder::new_current_thread();
     raft.thread_name("ledger-disk").on_thread_start(raise_priority);
     let runtimes = Runtimes {
@@ -85,24 +86,32 @@ pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
         // On the control thread, each step of a heartbeat would wait for a round of thousands of nodes'
         // messages, and a leader that was merely behind would lose its quorum.
         raft: start_thread("raft", &mut raft)?,
-        bulk: bulk.handle().clone(),
+        bulk,
         accepting: start_thread("accepting", &mut Builder::new_current_thread())?,
         on_control_thread: raise_priority,
     };
     control.block_on(serve(config, compiler, runtimes))
 }
 
-/// A runtime for moving objects' bytes.
-fn data_runtime(config: &NodeConfig, name: &str, niceness: i32) -> std::io::Result<Runtime> {
+/// Starts a runtime for moving objects' bytes, which lasts as long as the process. With a second thread,
+/// Tokio wakes that whenever the first is given work, which costs more than most small calls do.
+fn data_runtime(name: &str, thread_count: usize, niceness: i32) -> Result<Handle> {
     let priority = getpriority_process(None).unwrap_or(0) + niceness;
-    Builder::new_multi_thread()
-        .worker_threads((config.slots as usize).div_ceil(4).clamp(2, 8))
+    let set_priority = move || _ = setpriority_process(Some(gettid()), priority);
+    let mut builder =
+        if thread_count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    builder
+        .worker_threads(thread_count)
         .thread_name(name)
-        .on_thread_start(move || _ = setpriority_process(Some(gettid()), priority))
+        .on_thread_start(set_priority)
         .max_blocking_threads(8)
-        .thread_keep_alive(Duration::from_secs(2))
-        .enable_all()
-        .build()
+        .thread_keep_alive(Duration::from_secs(2));
+    if thread_count > 1 {
+        return Ok(Box::leak(Box::new(builder.enable_all().build()?)).handle().clone());
+    }
+    let runtime = start_thread(name, &mut builder)?;
+    runtime.spawn(async move { set_priority() });
+    Ok(runtime)
 }
 
 async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Result<()> {
