@@ -37,6 +37,9 @@ followers 1,014 times around a failover, where they had dialled none. Leaders no
 Equally busy machines take turns at being late, so a second's evidence alone would often move a shard. A successor must therefore also have been four times
 as quick on average over 10 s. If leading itself makes a node late, each successor waits twice as long as the last. A successor to a dead leader does not wait.
 
+**A mistake.** At first only a tick showed that the loop ran. A leader whose rounds took 2.5 s ticked in every second one, and was replaced although it was only busy.
+`a_leader_that_is_seconds_behind_grants_leases_promptly` showed that. Now every round counts.
+
 The wake delay is now the upper quartile and not the median, which a process that stands still half of the time could pass.
 Tasks' run times no longer count, since users control them and they took 10 s to show. So a processor that is merely slow, and wakes threads on time, is not found.
 

@@ -37,7 +37,8 @@ const WAKES_PER_PIECE: u32 = 25;
 /// What a leader last knew. It is written about once for each trial.
 #[derive(Clone)]
 pub(crate) struct Outlook {
-    pub at: Instant,
+    /// When its loop last came round.
+    pub last_round: Instant,
     pub has_jobs: bool,
     pub is_any_node_overdue: bool,
     /// Whether most of the farm's slots are on nodes that it has stopped hearing from.

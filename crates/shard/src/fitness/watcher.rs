@@ -12,7 +12,7 @@ use super::{
     evidence::{Evidence, LEAST_ROUNDS, LeaderChanges, Round},
 };
 
-/// A leader whose loop has not come round for this long fails its trials. A busy one ticks far more often.
+/// A leader whose loop has not come round for this long fails its trials. It also stops granting leases then.
 const HUNG_AFTER: Duration = Duration::from_secs(3);
 /// Every node must reconnect after a transfer, so one that failed is not tried again in a hurry. Nor are
 /// witnesses that reached nobody, or a node that was unfit to even things out.
@@ -80,7 +80,7 @@ impl Watcher {
 
     /// The leader's outlook, or `None` if its loop has stopped, or never began.
     fn outlook(&self) -> Option<Outlook> {
-        self.outlook.lock().clone().filter(|it| it.at.elapsed() < HUNG_AFTER)
+        self.outlook.lock().clone().filter(|it| it.last_round.elapsed() < HUNG_AFTER)
     }
 
     /// Those of `nodes` that could take over at once, in the same order.

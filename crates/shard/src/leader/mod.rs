@@ -336,6 +336,7 @@ impl Leader {
 
     /// Ends a round of messages: places tasks, and sends all that the round has queued.
     pub(crate) fn flush(&mut self, state: &ShardState) {
+        self.succession.note_round();
         self.tell_scheduler(state, SchedulerEvent::Schedule);
         self.leases.on_progress();
         self.returns.confirm(&self.io);

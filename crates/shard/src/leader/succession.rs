@@ -43,6 +43,7 @@ pub(super) struct Succession {
 
 impl Succession {
     pub(super) fn new(outlook: SharedOutlook, now: Instant) -> Self {
+        *outlook.lock() = None;
         Self {
             outlook,
             due_at: now,
@@ -52,6 +53,11 @@ impl Succession {
             voters: Arc::default(),
             survey_at: now,
         }
+    }
+
+    /// Shows that the leader's loop has not hung. A leader that is far behind ticks only in some rounds.
+    pub(super) fn note_round(&self) {
+        self.outlook.lock().iter_mut().for_each(|it| it.last_round = Instant::now());
     }
 
     pub(super) fn tick(
@@ -82,7 +88,7 @@ impl Succession {
         let is_settled = now > self.leaders_changed_at + SETTLE + STAGGER * io.shard.0.into();
         let (has_lost_most, witnesses) = self.witnesses(io, ledger);
         *self.outlook.lock() = Some(Outlook {
-            at: now,
+            last_round: now,
             has_jobs: ledger.live_job_count() > 0,
             is_any_node_overdue: sessions.is_any_node_overdue(now),
             has_lost_most,
