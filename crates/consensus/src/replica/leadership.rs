@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeSet, VecDeque},
     marker::PhantomData,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -102,6 +103,11 @@ impl<C> Leadership<C> {
         }
     }
 
+    /// Has small batches of proposals go to the log at least `gap` apart, so that more share a commit.
+    pub fn set_commit_gap(&self, gap: Duration) {
+        *self.leader.commit_gap.lock() = gap;
+    }
+
     /// How large a snapshot may grow before the replicas' disks are too small, once that is known.
     pub fn room_bytes(&self) -> Option<u64> {
         *self.leader.room_bytes.lock()
@@ -190,6 +196,7 @@ pub(super) struct LeaderState {
     pub running: Arc<RunningReplica>,
     pub farm: watch::Sender<Farm>,
     pub room_bytes: Mutex<Option<u64>>,
+    pub commit_gap: Mutex<Duration>,
     backlog: Mutex<ProposalBacklog>,
     proposed: Notify,
     over: watch::Sender<bool>,
@@ -209,6 +216,7 @@ impl LeaderState {
             running,
             farm,
             room_bytes: Mutex::default(),
+            commit_gap: Mutex::default(),
             backlog: Mutex::default(),
             proposed: Notify::new(),
             over: watch::Sender::new(false),

@@ -3,6 +3,7 @@
 
 use std::{collections::VecDeque, convert::Infallible, future::pending, sync::Arc};
 
+use futures::future::OptionFuture;
 use openraft::{
     ServerState,
     async_runtime::WatchReceiver,
@@ -10,7 +11,10 @@ use openraft::{
     raft::ClientWriteResult,
     type_config::alias::{CommittedLeaderIdOf, OneshotReceiverOf},
 };
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until},
+};
 
 use super::{
     ReplicaHandle, RunningReplica, event_sender::EventSender, leadership::LeaderState, membership,
@@ -26,6 +30,7 @@ use crate::{
 const WINDOW_BATCHES: usize = 64;
 /// Every replica pays far more for a batch than for a small command in it. So once this many are on
 /// their way, proposals gather until one has committed, or until they weigh [`LARGE_BATCH_BYTES`].
+/// They do the same during the [gap](crate::Leadership::set_commit_gap) after a batch.
 const SMALL_WINDOW_BATCHES: usize = 2;
 const LARGE_BATCH_BYTES: usize = 32 << 10;
 
@@ -131,15 +136,19 @@ async fn forward_proposals(leader: &LeaderState) -> Infallible {
     let write = |proposal| write_once_spread(leader, proposal);
     let mut batch_id = BatchId { leadership_id: leader.leadership_id, sequence: 0 };
     let mut window: VecDeque<(Proposal, Written)> = VecDeque::new();
+    let mut gap_ends = None;
     loop {
+        gap_ends.take_if(|it| *it <= Instant::now());
         let has_room = window.len() < WINDOW_BATCHES;
-        let least_bytes = if window.len() < SMALL_WINDOW_BATCHES { 0 } else { LARGE_BATCH_BYTES };
+        let takes_small = window.len() < SMALL_WINDOW_BATCHES && gap_ends.is_none();
+        let least_bytes = if takes_small { 0 } else { LARGE_BATCH_BYTES };
         let oldest = window.front_mut();
         tokio::select! {
             biased;
             commands = leader.next_batch(least_bytes), if has_room => {
                 let proposal = Proposal::Batch { batch_id, commands };
                 batch_id.sequence += 1;
+                gap_ends = Some(Instant::now() + *leader.commit_gap.lock());
                 window.push_back((proposal.clone(), write(proposal).await));
             }
             Some(written) = async { Some((&mut oldest?.1).await) } => {
@@ -154,6 +163,7 @@ async fn forward_proposals(leader: &LeaderState) -> Infallible {
                     *written = write(proposal.clone()).await;
                 }
             }
+            Some(()) = OptionFuture::from(gap_ends.map(sleep_until)) => {}
         }
     }
 }

@@ -190,3 +190,20 @@ async fn heartbeats_do_not_wait_behind_a_nodes_other_calls() {
     sleep(A_WHILE).await;
     assert_eq!(leadership.confirm().await, Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_proposals_wait_out_the_commit_gap_and_a_large_one_does_not() {
+    let cluster = Cluster::new(3, 3).await;
+    let (leader, leadership) = cluster.leader().await;
+    cluster.commit("before").await;
+    leadership.set_commit_gap(SECOND);
+    let committed_after = async |command: String, wait| {
+        leadership.propose(command);
+        sleep(wait).await;
+        cluster.list(leader).len()
+    };
+    assert_eq!(committed_after("first".into(), SECOND / 4).await, 2);
+    assert_eq!(committed_after("second".into(), SECOND / 4).await, 2);
+    assert_eq!(committed_after("third".into(), SECOND * 3 / 4).await, 4);
+    assert_eq!(committed_after("x".repeat(100_000), SECOND / 4).await, 5);
+}

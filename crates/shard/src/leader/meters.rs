@@ -43,6 +43,11 @@ impl Leader {
         user.slot_time += Duration::from(computing);
         user.tasks_reused += u64::from(history.status == TaskStatus::Reused);
         let accepted = history.attempts.iter().find(|it| it.fate == Fate::Accepted);
+        // A task that took an earlier result was as short as can be.
+        if accepted.is_some() || history.status == TaskStatus::Reused {
+            self.commit_pace
+                .note(accepted.map_or(Duration::ZERO, |it| (it.ended - it.began).into()));
+        }
         if let Some((first, accepted)) = history.attempts.first().zip(accepted) {
             user.tasks_run += 1;
             queueing

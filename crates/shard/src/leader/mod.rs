@@ -14,6 +14,7 @@ mod backpressure;
 mod bulletins;
 mod cancels;
 mod claims;
+mod commit_pace;
 mod departures;
 mod detector;
 mod inbox;
@@ -63,6 +64,7 @@ use self::{
     admission::Admission,
     cancels::{Cancels, Requester},
     claims::Claims,
+    commit_pace::CommitPace,
     departures::Departures,
     detector::{FailureDetector, ProbeResult},
     io::LeaderIo,
@@ -98,6 +100,8 @@ pub(crate) struct Leader {
     io: LeaderIo,
     /// Proposes changes, and remembers what to do when each commits.
     proposals: Proposals,
+    /// Decides how long those may wait to share a commit.
+    commit_pace: CommitPace,
     /// Decides whose task runs next, where and when.
     scheduler: Scheduler,
     /// Empty between events. It is kept so that its memory is reused.
@@ -184,6 +188,7 @@ impl Leader {
         let mut sessions = Sessions::new(me.term, leases.granter.clone(), ledger.roster(), now);
         let mut leader = Self {
             proposals,
+            commit_pace: CommitPace::new(now),
             scheduler: Scheduler::new(shard, shard_count, policy, ledger, now.into_std()),
             decisions: Vec::new(),
             detector: FailureDetector::start(&io, &mut sessions, ledger.roster(), predecessor, now),
@@ -329,6 +334,7 @@ impl Leader {
         }
         self.admission.tick(ledger, &self.scheduler, now);
         self.results.tick(&self.io, now);
+        self.io.leadership.set_commit_gap(self.commit_pace.gap(now));
         self.tell_scheduler(state, SchedulerEvent::Tick { node_count: self.sessions.node_count() });
         self.succession.tick(&self.io, ledger, &self.scheduler, &self.sessions, now);
         self.waiters.tick(now);
