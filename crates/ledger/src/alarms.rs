@@ -53,6 +53,11 @@ impl Alarms {
 }
 
 impl Ledger {
+    /// Whether the task has set an alarm that has yet to ring.
+    pub fn has_alarm(&self, task: TaskId) -> bool {
+        self.alarms.is_set(task)
+    }
+
     /// The shard's clock at the latest entry.
     pub fn clock(&self) -> Duration {
         self.clock

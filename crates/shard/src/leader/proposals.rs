@@ -77,6 +77,8 @@ pub(super) struct AppliedEvents {
     pub(super) cancels: Vec<(AttemptId, TaskId)>,
     /// The attempts whose node waits to hear whether their outcomes are accepted.
     pub(super) offers: Vec<AttemptId>,
+    /// The tasks to whose event histories the batch adds.
+    pub(super) recorders: Vec<TaskId>,
 }
 
 pub(super) struct Proposals {

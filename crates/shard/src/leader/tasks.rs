@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeSet, mem};
 
-use kiln_ledger::{Effect, LedgerCommand};
+use kiln_ledger::{Effect, Ledger, LedgerCommand, Task};
 use kiln_protocol::{
     control::ControlOrder,
     events::{Action, AttemptEvent, Commands},
@@ -35,12 +35,14 @@ impl Leader {
         // Nodes do this too, but the leader must not depend on that. The task may then take some more tries to fail.
         events.iter_mut().for_each(|it| _ = it.action.fail_if_too_large(Commands::default()));
         let (mut children, mut cancels, mut offers) = (Vec::new(), Vec::new(), Vec::new());
+        let mut recorders = Vec::new();
         for event in &events {
             self.ask_after_holders(state, event.action.receipts(), Some(node));
             match &event.action {
                 Action::Spawn(spawn) => children.push(spawn.child),
                 Action::Cancel { child, .. } => cancels.push((event.attempt, *child)),
                 Action::Finish(report) if report.awaits_acceptance => offers.push(event.attempt),
+                Action::Record(_) => recorders.push(event.attempt.task),
                 _ => {}
             }
         }
@@ -52,10 +54,18 @@ impl Leader {
             || events.iter().any(|it| {
                 is_large_report(it)
                     || matches!(it.action, Action::StandBy(_) | Action::HasCompany)
-                    || matches!(it.action, Action::SetAlarm(_) | Action::Record(_))
+                    || matches!(it.action, Action::SetAlarm(_))
             });
-        let applied =
-            AppliedEvents { node, session, through, is_awaited, children, cancels, offers };
+        let applied = AppliedEvents {
+            node,
+            session,
+            through,
+            is_awaited,
+            children,
+            cancels,
+            offers,
+            recorders,
+        };
 
         self.release_lapsed(state, node, &events);
         let looked_up = self.queue_children_early(state, &events);
@@ -184,11 +194,20 @@ impl Leader {
 
     /// Acknowledges a batch of a node's events, once the effects of all of them have been acted on.
     pub(super) fn on_applied(&mut self, state: &ShardState, events: AppliedEvents) {
-        let AppliedEvents { node, session, through, is_awaited, children, cancels, offers } =
-            events;
+        let AppliedEvents {
+            node,
+            session,
+            through,
+            is_awaited,
+            children,
+            cancels,
+            offers,
+            recorders,
+        } = events;
         let (accepted, refused): (Vec<_>, Vec<_>) =
             offers.into_iter().partition(|&attempt| state.ledger.is_accepted(attempt));
         accepted.into_iter().for_each(|it| self.sessions.order(node, Order::Accepted(it)));
+        let is_awaited = is_awaited || recorders.iter().any(|&it| may_be_parked(&state.ledger, it));
         // While there is a backlog, the node sizes its queue by how soon this answer comes.
         let is_urgent = is_awaited || !refused.is_empty() || self.scheduler.has_backlog_for(node);
         self.sessions.tell_applied(node, session, through, is_urgent);
@@ -241,4 +260,13 @@ fn is_another_nodes(state: &ShardState, node: NodeId, attempt: AttemptId) -> boo
             |live: &kiln_ledger::LiveAttempt| live.number == attempt.number && live.node.id != node;
         attempt.number > task.attempts || task.live().iter().any(is_theirs)
     })
+}
+
+/// Whether a task has other tasks or a timer to wait for. Its node parks it only once its records are
+/// acknowledged. A task that only sleeps or reads a clock has records too, and nothing waits for those.
+fn may_be_parked(ledger: &Ledger, id: TaskId) -> bool {
+    let may_join = |task: &Task| {
+        task.has_children() || task.recomputes.is_some() || !task.spec.args.tasks.is_empty()
+    };
+    ledger.task(id).is_some_and(may_join) || ledger.has_alarm(id)
 }
