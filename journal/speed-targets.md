@@ -10,7 +10,7 @@ Each row links to the entries that have its figures. *Attempts* are designs that
 | Everyday p99: 50 ms on `box`, 200 on 1,020 nodes, 500 on 6,000 | **0.12 to 0.28 s; 0.45 to 1.5; 1.9 to 5.3** | [On `box`](slowest-jobs.md#box-a-cold-builds-first-half-second), [on farms](express.md), [when cold](cold-start.md#what-the-run-shows) | [Twelve round trips](slowest-jobs.md#small-jobs-round-trips-the-leaders-thread-and-the-reuse-store) | [Three ways of pacing](first-wave.md); [express threads](express.md) |
 | The same with a machine for each of 50 nodes: 100 ms | **Not measured** | None | The same | **None** |
 | `rush`, warm: 1.15x the bound for all ten | **Not measured warm.** Cold, about 1.35x | [Only machines' load](format-10-at-scale.md), and [its last task](siblings.md#measured) | The bound | Cold: [offers](offers.md#what-it-measured), [siblings' sizes](siblings.md#measured). **None warm** |
-| A task of the release: 5 ms | [**21 ms**](figures-at-658f6ddc.md#release-on-thousand) | [By thread and call](messages.md#where-it-went) | [5.2 ms with no handshakes or idling](messages.md#what-stands-in-the-way) | [Nine changes, and one data thread](messages.md); [the proxy and the relay](cost.md#the-proxy-and-the-relay-both-pay) |
+| A task of the release: 5 ms | [**21 ms**](figures-at-658f6ddc.md#release-on-thousand) | [By thread and call](messages.md#where-it-went) | [5.2 ms with no handshakes or idling](messages.md#what-stands-in-the-way) | [Nine changes, and one data thread](messages.md); [the proxy and the relay](cost.md#the-proxy-and-the-relay-both-pay); [fewer calls for reuse](cost-of-a-busy-task.md#what-was-changed), and [a gap between commits](commit-gap.md) |
 | An idle node: 0.5 ms a second | **1.2 ms** | [By thread](resting-sessions.md#what-is-left) | [About 50 µs for each waking](resting-sessions.md#what-is-left) | [Resting](resting.md), [resting behind relays](resting-sessions.md) |
 | Moving a gigabyte: 2 s | [**4.7 s**](figures-at-658f6ddc.md#a-first-wave-and-data) | [By cause](moving-bytes.md#what-stands-in-the-way) | [About 2 s](moving-bytes.md#what-stands-in-the-way) | [Three changes](moving-bytes.md#what-each-change-gains), [five earlier ones](cost.md#a-gigabyte) |
 | `hot`: 1.15x | [**1.64x**](final-at-scale.md#1020-nodes), before the last attempt | [Processors](spreading.md#once-for-each-machine) | The bound, and guests' own hashing | [Once for each machine](spreading.md#once-for-each-machine); [hashing a range once](moving-bytes.md#what-each-change-gains), which was not timed on `hot` |
