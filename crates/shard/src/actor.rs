@@ -20,12 +20,8 @@ use crate::{
     state::StateChange,
 };
 
-/// The time from the end of one tick's round to the next tick. Ticks come first, so if they were counted from
-/// their beginnings, a leader with long rounds would do nothing else, and would apply no commit.
+/// The time from the end of one tick's round to the next tick.
 pub(crate) const TICK: Duration = Duration::from_millis(50);
-/// A tick visits every node. So a slow leader of a large farm waits this many times as long as the last one took.
-const GAP_PER_TICK_TIME: u32 = 4;
-const MAX_TICK_GAP: Duration = Duration::from_millis(200);
 /// Under many small jobs, rounds begin at least this far apart, which Tokio's timer makes about twice as
 /// long. Each commit and each frame then serves many jobs, and costs hardly more than for one.
 const ROUND_GAP: Duration = Duration::from_millis(1);
@@ -78,29 +74,23 @@ impl Actor {
         let mut next_tick = pin!(sleep(Duration::ZERO));
         let (mut happened, mut next_round) = (Vec::new(), Instant::now());
         loop {
-            let mut tick_time = None;
-            let outcome = tokio::select! {
+            let is_tick = tokio::select! {
                 biased;
                 () = &mut next_tick, if self.leader.is_some() => {
-                    // A node whose renewal waits in the inbox has not been silent.
-                    self.deliver_queued(&mut envelopes);
-                    let began = Instant::now();
-                    if let Some(leader) = &mut self.leader {
-                        leader.tick(&self.replicated.state);
-                    }
-                    tick_time = Some(began.elapsed());
-                    Ok(())
+                    // A late leader finds a tick due in every second round, and must not lose that round.
+                    happened.extend(std::iter::from_fn(|| events.try_recv().ok()).take(ROUND_EVENTS));
+                    true
                 }
                 count = events.recv_many(&mut happened, ROUND_EVENTS) => match count {
                     0 => break,
-                    _ => self.on_events(&mut happened).await,
+                    _ => false,
                 },
                 Some(envelope) = envelopes.recv() => {
                     self.deliver(envelope);
-                    Ok(())
+                    false
                 }
             };
-            if let Err(error) = outcome {
+            if let Err(error) = self.on_events(&mut happened).await {
                 tracing::error!(shard = %self.shard, %error, "cannot read the shard's state; this replica stops");
                 break;
             }
@@ -108,6 +98,10 @@ impl Actor {
             // have left a message. So all are taken now, or the leader would fall ever further behind.
             self.deliver_queued(&mut envelopes);
             if let Some(leader) = &mut self.leader {
+                // It comes last, since a node whose renewal waited in the inbox has not been silent.
+                if is_tick {
+                    leader.tick(&self.replicated.state);
+                }
                 leader.flush(&self.replicated.state);
             }
             // Lets what was just proposed or sent leave, before the next round begins.
@@ -115,9 +109,8 @@ impl Actor {
                 Some(_) => self.services.between_rounds().await,
                 None => tokio::task::yield_now().await,
             }
-            if let Some(time) = tick_time {
-                let gap = (time * GAP_PER_TICK_TIME).clamp(TICK, MAX_TICK_GAP);
-                next_tick.as_mut().reset(Instant::now() + gap);
+            if is_tick {
+                next_tick.as_mut().reset(Instant::now() + TICK);
             }
             if self.leader.as_ref().is_some_and(Leader::has_many_small_jobs)
                 && Instant::now() < next_round

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use kiln_ledger::RosterMember;
 use kiln_protocol::{Bulletin, NODES_PER_RELAY, Relay, session::Order};
 use kiln_types::{NodeId, NodeInfo, ShardId};
 use tokio::time::Instant;
@@ -29,8 +30,9 @@ impl Leader {
             return;
         }
         self.next_bulletin_at = now + REVIEW_EVERY;
-        let (leaders, shard) = (&self.io.leaders, self.io.shard);
+        let shard = self.io.shard;
         let relays = if shard == ShardId(0) { self.choose_relays(state) } else { Vec::new() };
+        let leaders = &self.io.leaders;
         let last = leaders.bulletin(shard);
         if last.is_none() && relays.is_empty() && !leaders.has_relays() {
             return;
@@ -55,7 +57,7 @@ impl Leader {
         }
     }
 
-    fn choose_relays(&self, state: &ShardState) -> Vec<Relay> {
+    fn choose_relays(&mut self, state: &ShardState) -> Vec<Relay> {
         let leaders = &self.io.leaders;
         // If this leader is swamped, other shards know better how large the farm is, and relays are its way out.
         let node_count =
@@ -63,7 +65,7 @@ impl Leader {
         // A farm whose size hovers at the limit must not keep changing its mind.
         let limit = leaders.relay_above_nodes() >> u32::from(leaders.has_relays());
         // After a restart the roster is full of nodes that are still to start, or wait in line.
-        let connected_count = self.sessions.contacts().filter(|it| it.is_connected()).count();
+        let connected_count = self.sessions.connected_count();
         if node_count <= limit as usize
             || !leaders.has_relays() && connected_count <= limit as usize / 2
         {
@@ -76,27 +78,38 @@ impl Leader {
             incumbents.extend(bulletin.relays.iter().map(|it| it.address));
         }
         replicas.extend(self.io.leadership.replica_addresses());
-        let members = state.ledger.roster().members().filter(|it| it.is_in_service());
-        let fit = members.map(|it| &it.info).filter(|it| {
-            !replicas.contains(&it.node.address)
-                && !self.is_undialable(it.node)
-                && self.scheduler.quarantine_reason(it.node.id).is_none()
-        });
+        let is_fit = |member: &&RosterMember| {
+            let node = member.info.node;
+            member.is_in_service()
+                && !replicas.contains(&node.address)
+                && !self.is_undialable(node)
+                && self.scheduler.quarantine_reason(node.id).is_none()
+        };
         let expected_count = node_count.max(connected_count + leaders.waiting_count() as usize);
         let most_count = incumbents.len().max(connected_count / CANDIDATES_PER_RELAY);
         let wanted_count = expected_count.div_ceil(NODES_PER_RELAY).min(most_count).max(MIN_RELAYS);
-        choose(fit.collect(), &incumbents, wanted_count, |it| self.sessions.is_connected(it))
+        // Nearly always the last choice stands, and no other node need be looked at.
+        let roster = state.ledger.roster();
+        let mut fit =
+            Vec::from_iter(self.relays.iter().filter_map(|&it| roster.member(it)).filter(is_fit));
+        if fit.len() < wanted_count || !fit.iter().map(|it| &it.info.node.address).eq(&incumbents) {
+            fit = roster.members().filter(is_fit).collect();
+        }
+        let fit = fit.into_iter().map(|it| &it.info).collect();
+        let chosen = choose(fit, &incumbents, wanted_count, |it| self.sessions.is_connected(it));
+        self.relays = chosen.iter().map(|it| it.node.id).collect();
+        describe(&chosen)
     }
 }
 
 /// Keeps the `incumbents` that are still `fit`, since replacing one moves its nodes' sessions. It fills up to
 /// `wanted_count` with nodes that are connected and steady if it can, spread over the racks and then over the machines.
-fn choose(
-    fit: Vec<&NodeInfo>,
+fn choose<'a>(
+    fit: Vec<&'a NodeInfo>,
     incumbents: &BTreeSet<SocketAddr>,
     wanted_count: usize,
     is_connected: impl Fn(NodeId) -> bool,
-) -> Vec<Relay> {
+) -> Vec<&'a NodeInfo> {
     let (mut chosen, mut others): (Vec<_>, Vec<_>) =
         fit.into_iter().partition(|it| incumbents.contains(&it.node.address));
     chosen.truncate(2 * wanted_count);
@@ -114,6 +127,10 @@ fn choose(
         chosen.extend(others.into_iter().take(wanted_count - chosen.len()));
     }
     chosen.sort_by_key(|it| it.node.address);
+    chosen
+}
+
+fn describe(chosen: &[&NodeInfo]) -> Vec<Relay> {
     let racks = Vec::from_iter(chosen.iter().map(|it| it.site().rack));
     let relay = |info: &&NodeInfo| Relay {
         address: info.node.address,

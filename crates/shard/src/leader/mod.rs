@@ -15,6 +15,7 @@ mod bulletins;
 mod cancels;
 mod claims;
 mod commit_pace;
+mod deadlines;
 mod departures;
 mod detector;
 mod inbox;
@@ -125,6 +126,8 @@ pub(crate) struct Leader {
     next_spread_at: Instant,
     /// When the relays and the replicas are next looked at.
     next_bulletin_at: Instant,
+    /// The relays that it last chose.
+    relays: Vec<NodeId>,
     /// When open invitations were last given any new witnesses.
     witnesses_reviewed_at: Instant,
     /// What each node's last hello said of its configuration.
@@ -199,6 +202,7 @@ impl Leader {
             has_roster_changed: true,
             next_spread_at: now,
             next_bulletin_at: now,
+            relays: Vec::new(),
             witnesses_reviewed_at: now,
             settings: BTreeMap::new(),
             twins: BTreeMap::new(),
@@ -309,11 +313,7 @@ impl Leader {
         verdicts.stranded.into_iter().for_each(|node| self.take_attempts_from(state, node));
         self.detector.probe_silent_machines(&self.io, now);
         self.send_news_with_grants(state);
-        let stops = |node| self.cancels.unconfirmed_stops(&self.io, &state.ledger, node);
-        let (overdue, does_cancel_wait) =
-            (self.cancels.overdue_nodes(now), self.cancels.is_any_waiting());
-        self.detector.watch((&self.io, &self.sessions), &overdue, stops, does_cancel_wait, now);
-        self.cancels.review_fences(now, |node| self.detector.is_out_of_reach(&self.sessions, node));
+        self.review_fences(state, now);
         self.forget_departed(state, now);
         self.has_roster_changed |= self.undialable.borrow_and_update().has_changed();
         if self.next_spread_at <= now && mem::take(&mut self.has_roster_changed) {
@@ -338,6 +338,16 @@ impl Leader {
         self.tell_scheduler(state, SchedulerEvent::Tick { node_count: self.sessions.node_count() });
         self.succession.tick(&self.io, ledger, &self.scheduler, &self.sessions, now);
         self.waiters.tick(now);
+    }
+
+    /// Decides afresh which fences hold cancels up, and probes the nodes that are late to confirm theirs.
+    fn review_fences(&mut self, state: &ShardState, now: Instant) {
+        self.detector.nodes_out_of_reach().for_each(|node| self.cancels.review_soon(node));
+        let is_out_of_reach = |node| self.detector.is_out_of_reach(&self.sessions, node);
+        let overdue = self.cancels.review_fences(now, is_out_of_reach);
+        let stops = |node| self.cancels.unconfirmed_stops(&self.io, &state.ledger, node);
+        let does_cancel_wait = self.cancels.is_any_waiting();
+        self.detector.watch((&self.io, &self.sessions), overdue, stops, does_cancel_wait, now);
     }
 
     /// Ends a round of messages: places tasks, and sends all that the round has queued.

@@ -110,7 +110,7 @@ impl Leader {
             && hello.retention == state.retention_of(id)
             && (hello.folder.move_count == 0 || state.moved_folders.get(&id) == Some(&hello.folder))
             && !state.is_given_up(id, self.io.leadership.generation())
-            && self.sessions.contact(id).is_some_and(|it| it.deadline.is_some())
+            && self.sessions.deadline(id).is_some()
             && self.proposals.joining(id).is_none()
     }
 
@@ -137,6 +137,10 @@ impl Leader {
     ) {
         let node = info.node;
         let Some(member) = state.ledger.roster().current(node) else { return };
+        // The incarnation that this one replaces is out of reach from now on.
+        if let Some(earlier) = self.sessions.contact(node.id).filter(|it| it.node != node) {
+            self.cancels.review_soon(earlier.node);
+        }
         let session = self.sessions.open(&info, orders);
         self.detector.on_connected(&self.io, &mut self.sessions, node.id);
         self.departures.on_connected(node);

@@ -22,6 +22,7 @@ use kiln_types::{AttemptId, JobId, NodeRef};
 use tokio::time::Instant;
 
 use super::{Grant, Requester};
+use crate::leader::deadlines::Deadlines;
 
 /// A node with a working session confirms a fence well within this time.
 const OVERDUE_AFTER: Duration = Duration::from_millis(250);
@@ -33,6 +34,10 @@ pub(super) struct Fences {
     /// The jobs and numbers of those that hold cancels up.
     blocking: BTreeSet<(Option<JobId>, u64)>,
     latest: u64,
+    /// When time alone can next change one of each node's fences.
+    changes: Deadlines<NodeRef>,
+    /// The other nodes that the next review looks at. Any with a fence that does not block is among them.
+    unsettled: BTreeSet<NodeRef>,
     /// Who waits for an acknowledgement, each with the number of the latest fence when their cancel committed.
     waiting: BTreeMap<JobId, VecDeque<(u64, Requester)>>,
     /// Whether some cancel may have become due since they were last looked at.
@@ -53,6 +58,11 @@ impl Fence {
     fn job(&self) -> Option<JobId> {
         self.attempt.map(|attempt| attempt.task.job)
     }
+
+    /// The times at which a review may find it changed.
+    fn turning_points(&self) -> [Instant; 3] {
+        [self.added + OVERDUE_AFTER, self.grant.permit_until(), self.grant.lease_until()]
+    }
 }
 
 impl Fences {
@@ -66,6 +76,10 @@ impl Fences {
         self.latest += 1;
         let fence = Fence { added: now, grant, attempt, blocks: true };
         self.blocking.insert((fence.job(), self.latest));
+        if let Some(first) = fence.turning_points().into_iter().chain(self.changes.get(&node)).min()
+        {
+            self.changes.set(node, first);
+        }
         self.unconfirmed.insert((node, self.latest), fence);
     }
 
@@ -77,6 +91,7 @@ impl Fences {
         let confirmed = self.unconfirmed.extract_if((node, 0)..=(node, through), |_, _| true);
         for ((_, number), fence) in confirmed {
             self.has_changed |= self.blocking.remove(&(fence.job(), number));
+            self.unsettled.insert(node);
         }
     }
 
@@ -85,23 +100,43 @@ impl Fences {
         self.unconfirmed.range((node, 0)..=(node, u64::MAX)).map(|(_, fence)| fence.attempt)
     }
 
-    pub(super) fn overdue_nodes(&self, now: Instant) -> BTreeSet<NodeRef> {
-        let overdue = self.unconfirmed.iter().filter(|(_, it)| it.added + OVERDUE_AFTER <= now);
-        overdue.map(|(&(node, _), _)| node).collect()
+    pub(super) fn review_soon(&mut self, node: NodeRef) {
+        self.unsettled.insert(node);
+    }
+
+    /// Returns the nodes that were due, each with whether it has an overdue fence.
+    pub(super) fn review(
+        &mut self,
+        now: Instant,
+        is_out_of_reach: impl Fn(NodeRef) -> bool,
+    ) -> Vec<(NodeRef, bool)> {
+        let mut due = mem::take(&mut self.unsettled);
+        due.extend(self.changes.take_due(now, usize::MAX));
+        due.into_iter().map(|it| (it, self.review_node(it, is_out_of_reach(it), now))).collect()
     }
 
     /// A fence that had stopped blocking blocks again if its node comes back into reach.
-    pub(super) fn review(&mut self, now: Instant, is_out_of_reach: impl Fn(NodeRef) -> bool) {
-        self.unconfirmed.retain(|&(node, number), fence| {
-            let is_leased = now < fence.grant.lease_until();
-            let blocks = is_leased && (now < fence.grant.permit_until() || !is_out_of_reach(node));
+    fn review_node(&mut self, node: NodeRef, is_out_of_reach: bool, now: Instant) -> bool {
+        let all = (node, 0)..=(node, u64::MAX);
+        let has_expired = |_: &_, fence: &mut Fence| fence.grant.lease_until() <= now;
+        for ((_, number), fence) in self.unconfirmed.extract_if(all.clone(), has_expired) {
+            self.has_changed |= self.blocking.remove(&(fence.job(), number));
+        }
+        for (&(_, number), fence) in self.unconfirmed.range_mut(all.clone()) {
+            let blocks = now < fence.grant.permit_until() || !is_out_of_reach;
             match (mem::replace(&mut fence.blocks, blocks), blocks) {
                 (false, true) => _ = self.blocking.insert((fence.job(), number)),
                 (true, false) => self.has_changed |= self.blocking.remove(&(fence.job(), number)),
                 _ => {}
             }
-            is_leased
-        });
+            self.unsettled.extend((!blocks).then_some(node));
+        }
+        let mut fences = self.unconfirmed.range(all).map(|(_, fence)| fence);
+        match fences.clone().flat_map(Fence::turning_points).filter(|&at| now < at).min() {
+            Some(next) => self.changes.set(node, next),
+            None => self.changes.remove(&node),
+        };
+        fences.any(|fence| fence.added + OVERDUE_AFTER <= now)
     }
 
     /// Call this once the cancel has committed, and the fences of all its attempts have been added.
@@ -191,6 +226,17 @@ mod tests {
         assert_eq!(count_due(&mut fences), 0);
         fences.confirm(node(1), fences.latest());
         assert_eq!(count_due(&mut fences), 1);
+    }
+
+    #[test]
+    fn a_review_visits_a_node_only_when_something_can_have_changed() {
+        let (mut fences, now) = (Fences::default(), Instant::now());
+        (0..=u8::MAX)
+            .for_each(|number| fences.add(node(number), None, Grant { asked_by: now }, now));
+        let ticks = (0..200).map(|tick| now + tick * crate::actor::TICK);
+        let visits = Vec::from_iter(ticks.flat_map(|at| fences.review(at, |_| false)));
+        let seen = visits.iter().filter(|it| it.0 == node(7)).map(|&(_, is_overdue)| is_overdue);
+        assert_eq!((visits.len(), Vec::from_iter(seen)), (3 * 256, vec![true, true, false]));
     }
 
     #[test]

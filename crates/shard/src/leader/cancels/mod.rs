@@ -6,7 +6,7 @@
 
 mod fences;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kiln_ledger::{Ledger, LedgerCommand};
 use kiln_protocol::{control::StopFenced, session::SessionId};
@@ -84,9 +84,9 @@ impl Cancels {
         self.fences.confirm(node, through);
     }
 
-    /// The nodes that are late to confirm a fence. The leader must find out whether they are in reach.
-    pub(super) fn overdue_nodes(&self, now: Instant) -> BTreeSet<NodeRef> {
-        self.fences.overdue_nodes(now)
+    /// `node` may have gone out of reach, so its fences must be looked at in the next review.
+    pub(super) fn review_soon(&mut self, node: NodeRef) {
+        self.fences.review_soon(node);
     }
 
     pub(super) fn is_any_waiting(&self) -> bool {
@@ -94,12 +94,15 @@ impl Cancels {
     }
 
     /// Decides afresh which fences hold cancels up. Call this on each tick.
+    ///
+    /// Returns the nodes that it has looked at, each with whether it is late to confirm a fence. The leader must
+    /// find out whether the late ones are in reach.
     pub(super) fn review_fences(
         &mut self,
         now: Instant,
         is_out_of_reach: impl Fn(NodeRef) -> bool,
-    ) {
-        self.fences.review(now, is_out_of_reach);
+    ) -> Vec<(NodeRef, bool)> {
+        self.fences.review(now, is_out_of_reach)
     }
 
     /// A cancel of `task` has committed.

@@ -10,7 +10,7 @@ use kiln_net::Backlog;
 use tokio::time::Instant;
 
 use super::SPEAKS_AGAIN_WITHIN;
-use crate::leader::sessions::Contact;
+use crate::leader::{Sessions, sessions::Contact};
 
 /// How long the oldest handshake had waited, at each recent tick.
 #[derive(Default)]
@@ -39,7 +39,13 @@ impl HeardUntil {
         if contact.is_connected() { self.with_session } else { self.without_session }
     }
 
-    pub(super) fn is_due_within(&self, contact: &Contact, time: Duration) -> bool {
-        contact.deadline.is_some_and(|deadline| deadline <= self.until(contact) + time)
+    /// The nodes that are within `time` of their deadlines, and those deadlines.
+    pub(super) fn due_within(
+        self,
+        sessions: &Sessions,
+        time: Duration,
+    ) -> impl Iterator<Item = (&Contact, Instant)> {
+        let due = sessions.due_by(self.with_session + time);
+        due.filter(move |&(contact, deadline)| deadline <= self.until(contact) + time)
     }
 }

@@ -39,7 +39,8 @@ use self::{
 };
 use super::{LeaderIo, Sessions};
 
-/// A longer gap between ticks means that this process was paused, not that its nodes went silent.
+/// A longer gap between ticks means that this process was paused or starved, not that its nodes went silent. It
+/// counts for half of this, so that a leader which is always late still finds a dead node in the end.
 const STALL: Duration = Duration::from_millis(500);
 /// A node has at least this long to speak, once the leader has answered it.
 const SPEAKS_AGAIN_WITHIN: Duration = Duration::from_millis(1_500);
@@ -141,17 +142,20 @@ impl FailureDetector {
         }
     }
 
-    /// Keeps probing `nodes` and no others, for [`Self::is_out_of_reach`]. Call this after each tick.
-    /// Each probe goes with the node's `stops`.
+    /// Starts or stops watching each of `nodes`, and probes the watched ones for [`Self::is_out_of_reach`]. Call
+    /// this after each tick. Each probe goes with the node's `stops`.
     pub(super) fn watch(
         &mut self,
         (io, sessions): (&LeaderIo, &Sessions),
-        nodes: &BTreeSet<NodeRef>,
+        nodes: Vec<(NodeRef, bool)>,
         stops: impl Fn(NodeRef) -> StopFenced,
         does_cancel_wait: bool,
         now: Instant,
     ) {
-        self.watchlist.watch(io, nodes, stops, does_cancel_wait.then_some(&mut self.pace), now);
+        for (node, is_watched) in nodes {
+            self.watchlist.set_watched(node, is_watched, now);
+        }
+        self.watchlist.probe_due(io, stops, does_cancel_wait.then_some(&mut self.pace), now);
         self.pace.end_batch(io, sessions, now);
     }
 
@@ -187,7 +191,12 @@ impl FailureDetector {
     /// Whether the node is watched and failed its latest probe, or a later incarnation has replaced it.
     pub(super) fn is_out_of_reach(&self, sessions: &Sessions, node: NodeRef) -> bool {
         sessions.contact(node.id).is_none_or(|contact| contact.node != node)
-            || self.watchlist.is_out_of_reach(node)
+            || self.watchlist.out_of_reach().contains(&node)
+    }
+
+    /// The watched nodes that failed their latest probes.
+    pub(super) fn nodes_out_of_reach(&self) -> impl Iterator<Item = NodeRef> {
+        self.watchlist.out_of_reach().iter().copied()
     }
 
     /// Judges the nodes that have been silent for too long.
@@ -199,21 +208,19 @@ impl FailureDetector {
     ) -> Verdicts {
         let gap = now - mem::replace(&mut self.last_tick, now);
         if gap > STALL {
-            sessions.postpone_deadlines(gap);
+            sessions.postpone_deadlines(gap - STALL / 2);
             self.reachability.postpone(gap);
-            // What the probes found is out of date, and those under way had no chance of an answer.
-            self.watchlist = Watchlist::default();
+            self.watchlist.forget_probes(now);
             self.second_opinion.forget_calls();
         }
         self.reconnection.tick(io, sessions, &mut self.pace, now);
         let heard = self.lag.measure(io.leaders.network().backlog(), now);
-        let due_within = |time| sessions.contacts().filter(move |it| heard.is_due_within(it, time));
         if wants_second_opinion(io, sessions) {
-            let silent = Vec::from_iter(due_within(ANSWER_WITHIN));
+            let silent = Vec::from_iter(heard.due_within(sessions, ANSWER_WITHIN));
             return self.second_opinion.tick(io, &mut self.pace, (sessions, &silent), &heard, now);
         }
         Verdicts {
-            lost: due_within(Duration::ZERO).map(|it| it.node).collect(),
+            lost: heard.due_within(sessions, Duration::ZERO).map(|(it, _)| it.node).collect(),
             stranded: Vec::new(),
         }
     }
@@ -229,12 +236,14 @@ impl FailureDetector {
         sessions: &Sessions,
         probes: Vec<(Arc<str>, bool)>,
     ) -> Vec<NodeRef> {
-        let mut nodes = Vec::new();
-        for machine in self.reachability.finish_probes(probes) {
-            tracing::warn!(shard = %io.shard, machine = &*machine, "a machine is out of reach");
-            nodes.extend(sessions.contacts().filter(|it| it.machine == machine).map(|it| it.node));
+        let gone = BTreeSet::from_iter(self.reachability.finish_probes(probes));
+        if gone.is_empty() {
+            return Vec::new();
         }
-        nodes
+        for machine in &gone {
+            tracing::warn!(shard = %io.shard, machine = &**machine, "a machine is out of reach");
+        }
+        sessions.contacts().filter(|it| gone.contains(&it.machine)).map(|it| it.node).collect()
     }
 }
 

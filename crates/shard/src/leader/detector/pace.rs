@@ -5,7 +5,7 @@
 //! costs a handshake, and is answered late. So calls go in batches, and behind each the leader calls a few
 //! *witnesses*, which it knows to be alive. Only if they answer promptly does the batch count, and the next grow.
 
-use std::{cmp::Reverse, mem, net::SocketAddr, time::Duration};
+use std::{mem, net::SocketAddr, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use kiln_protocol::{
@@ -54,8 +54,8 @@ impl Default for Pace {
 }
 
 impl Pace {
-    /// Returns how many of `wanted_count` calls may begin in this tick.
-    pub(super) fn take(&mut self, wanted_count: usize) -> usize {
+    /// How many more calls may begin in this tick.
+    pub(super) fn room(&self) -> usize {
         let now = Instant::now();
         let size = match self.paid_at > now + TIME_PER_ANSWER * ANSWERS_AHEAD {
             _ if self.awaits_witnesses => 0,
@@ -63,9 +63,14 @@ impl Pace {
             true => LEAST_BATCH,
             false => self.batch_size,
         };
-        let room = size.saturating_sub(self.taken_count);
-        self.taken_count += wanted_count.min(room);
-        wanted_count.min(room)
+        size.saturating_sub(self.taken_count)
+    }
+
+    /// Returns how many of `wanted_count` calls may begin in this tick, and counts them.
+    pub(super) fn take(&mut self, wanted_count: usize) -> usize {
+        let count = wanted_count.min(self.room());
+        self.taken_count += count;
+        count
     }
 
     /// Calls the witnesses, if any calls have begun in this tick. The leader gets a [`Finished::Witnesses`].
@@ -115,13 +120,8 @@ impl Pace {
 /// The nodes that have spoken most recently, or the other replicas if none has.
 fn witnesses(io: &LeaderIo, sessions: &Sessions) -> Vec<SocketAddr> {
     let deadline = Instant::now() + SUSPECT_AFTER;
-    let has_just_spoken = |it: Instant| it <= deadline && deadline < it + RENEW_EVERY;
-    let mut heard = Vec::from_iter(
-        sessions
-            .contacts()
-            .filter(|it| it.is_connected() && it.deadline.is_some_and(has_just_spoken)),
-    );
-    heard.sort_unstable_by_key(|it| (Reverse(it.deadline), it.node.id));
-    let nodes = heard.iter().map(|it| it.node.address).chain(io.leadership.replica_addresses());
+    let heard = sessions.due_by(deadline).rev().take_while(|&(_, at)| deadline < at + RENEW_EVERY);
+    let heard = heard.filter(|(it, _)| it.is_connected()).map(|(it, _)| it.node.address);
+    let nodes = heard.chain(io.leadership.replica_addresses());
     nodes.filter(|&it| it != io.me.address).take(WITNESSES).collect()
 }

@@ -1,7 +1,7 @@
 //! Calls a node, to tell it who leads and to find out whether it is in reach.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     mem,
     time::Duration,
 };
@@ -12,7 +12,7 @@ use kiln_types::NodeRef;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::pace::Pace;
-use crate::leader::{Finished, LeaderIo};
+use crate::leader::{Finished, LeaderIo, deadlines::Deadlines};
 
 /// A dying process may still accept a connection and then drop it, so such a call is made again.
 const TRIES: u32 = 5;
@@ -84,88 +84,88 @@ fn send_stops(io: &LeaderIo, node: NodeRef, stops: StopFenced) {
 #[derive(Default)]
 pub(super) struct Watchlist {
     nodes: BTreeMap<NodeRef, WatchedNode>,
-    /// How many probes have been answered since the last tick.
-    answer_count: usize,
+    /// Those that failed their latest probe.
+    failed: BTreeSet<NodeRef>,
+    /// When each is next to be probed, unless its probe is under way.
+    due: Deadlines<NodeRef>,
+    /// How many have answered a probe or left the list since the last tick.
+    stir_count: usize,
 }
 
 struct WatchedNode {
     since: Instant,
     probed_at: Option<Instant>,
-    is_probe_under_way: bool,
-    has_failed_probe: bool,
-}
-
-impl WatchedNode {
-    fn new(since: Instant) -> Self {
-        Self { since, probed_at: None, is_probe_under_way: false, has_failed_probe: false }
-    }
-
-    fn is_due(&self, now: Instant) -> bool {
-        !self.is_probe_under_way && self.probed_at.is_none_or(|at| at + WATCH_EVERY <= now)
-    }
-
-    /// Returns how long the probe may take.
-    fn begin_probe(&mut self, now: Instant) -> Duration {
-        self.is_probe_under_way = true;
-        match self.probed_at.replace(now) {
-            None => PROBE_TIMEOUT - MAX_SHORTENING.min(now - self.since),
-            Some(_) => PROBE_TIMEOUT,
-        }
-    }
 }
 
 impl Watchlist {
-    /// Probes each of `nodes` that is due, and forgets all others. A crowd is left alone if there is no `pace`.
-    pub(super) fn watch(
+    pub(super) fn set_watched(&mut self, node: NodeRef, is_watched: bool, now: Instant) {
+        if !is_watched {
+            self.stir_count += usize::from(self.nodes.remove(&node).is_some());
+            self.failed.remove(&node);
+            self.due.remove(&node);
+        } else if let Entry::Vacant(entry) = self.nodes.entry(node) {
+            entry.insert(WatchedNode { since: now, probed_at: None });
+            self.due.set(node, now);
+        }
+    }
+
+    /// The leader has been paused. What the probes found is out of date, and those under way had no chance.
+    pub(super) fn forget_probes(&mut self, now: Instant) {
+        mem::take(self).nodes.into_keys().for_each(|node| self.set_watched(node, true, now));
+    }
+
+    /// Probes each node that is due. A crowd is left alone if there is no `pace`.
+    pub(super) fn probe_due(
         &mut self,
         io: &LeaderIo,
-        nodes: &BTreeSet<NodeRef>,
         stops: impl Fn(NodeRef) -> StopFenced,
         pace: Option<&mut Pace>,
         now: Instant,
     ) {
-        let left_count = self.nodes.extract_if(.., |node, _| !nodes.contains(node)).count();
-        let mut crowd = Vec::new();
-        for &node in nodes {
-            let watched = self.nodes.entry(node).or_insert(WatchedNode::new(now));
-            if !watched.is_due(now) {
-                continue;
-            }
+        let is_due = |node: &NodeRef| self.due.get(node).is_some_and(|at| at <= now);
+        let to_tell = match self.nodes.len() <= CROWD_ABOVE_NODES {
+            true => self.due.take_due(now, usize::MAX),
             // Cancels no longer wait for one that has failed, so it must stop as soon as it is back.
-            if watched.has_failed_probe || nodes.len() <= CROWD_ABOVE_NODES {
-                let announce = Announce { shard: io.shard, leader: io.me };
-                probe_with(io, node, announce, now, watched.begin_probe(now));
-                send_stops(io, node, stops(node));
-            } else {
-                crowd.push((watched.probed_at, node));
-            }
+            false => self.failed.iter().copied().filter(is_due).collect(),
+        };
+        for node in to_tell {
+            self.probe(io, node, Announce { shard: io.shard, leader: io.me }, now);
+            send_stops(io, node, stops(node));
         }
-        let is_still = left_count + mem::take(&mut self.answer_count) <= STIRRING_ABOVE_NODES;
+        let is_still = mem::take(&mut self.stir_count) <= STIRRING_ABOVE_NODES;
         if let Some(pace) = pace.filter(|_| is_still) {
-            crowd.sort_unstable();
-            crowd.truncate(pace.take(crowd.len()));
-            crowd.into_iter().for_each(|(_, node)| self.ping(io, node, now));
+            let crowd = self.due.take_due(now, pace.room());
+            pace.take(crowd.len());
+            // These are not told who leads.
+            crowd.into_iter().for_each(|node| self.probe(io, node, WhoLeads, now));
         }
     }
 
-    /// Probes the node without telling it who leads.
-    fn ping(&mut self, io: &LeaderIo, node: NodeRef, now: Instant) {
-        if let Some(watched) = self.nodes.get_mut(&node) {
-            probe_with(io, node, WhoLeads, now, watched.begin_probe(now));
-        }
+    fn probe(&mut self, io: &LeaderIo, node: NodeRef, call: impl Call, now: Instant) {
+        let Some(watched) = self.nodes.get_mut(&node) else { return };
+        let limit = match watched.probed_at.replace(now) {
+            None => PROBE_TIMEOUT - MAX_SHORTENING.min(now - watched.since),
+            Some(_) => PROBE_TIMEOUT,
+        };
+        self.due.remove(&node);
+        probe_with(io, node, call, now, limit);
     }
 
     pub(super) fn on_probed(&mut self, node: NodeRef, began: Instant, result: ProbeResult) {
-        if let Some(watched) = self.nodes.get_mut(&node).filter(|it| it.probed_at == Some(began)) {
-            watched.is_probe_under_way = false;
-            watched.has_failed_probe =
-                matches!(result, ProbeResult::Refused | ProbeResult::Unanswered);
-            self.answer_count += usize::from(!watched.has_failed_probe);
+        if self.nodes.get(&node).is_none_or(|it| it.probed_at != Some(began)) {
+            return;
+        }
+        self.due.set(node, began + WATCH_EVERY);
+        if matches!(result, ProbeResult::Refused | ProbeResult::Unanswered) {
+            self.failed.insert(node);
+        } else {
+            self.failed.remove(&node);
+            self.stir_count += 1;
         }
     }
 
-    /// Whether the node is watched, and failed its latest probe.
-    pub(super) fn is_out_of_reach(&self, node: NodeRef) -> bool {
-        self.nodes.get(&node).is_some_and(|watched| watched.has_failed_probe)
+    /// The watched nodes that failed their latest probes.
+    pub(super) fn out_of_reach(&self) -> &BTreeSet<NodeRef> {
+        &self.failed
     }
 }

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use kiln_protocol::session::RENEW_EVERY;
 use tokio::time::Instant;
 
-use crate::leader::{Finished, LeaderIo, sessions::Contact};
+use crate::leader::{Finished, LeaderIo, deadlines::Deadlines, sessions::Contact};
 
 /// This is a little more than the gap between an idle node's renewals.
 const PROBE_AFTER: Duration =
@@ -20,9 +20,11 @@ const MAX_PROBES_AT_ONCE: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Reachability {
-    /// When and where to probe each machine. A machine is taken out when it is probed, and put back
+    /// When to probe each machine. A machine is taken out when it is probed, and put back
     /// when it is next heard from.
-    due: BTreeMap<Arc<str>, (Instant, SocketAddr)>,
+    due: Deadlines<Arc<str>>,
+    /// Where to probe each of those.
+    addresses: BTreeMap<Arc<str>, SocketAddr>,
     under_way: usize,
 }
 
@@ -32,17 +34,18 @@ impl Reachability {
     }
 
     pub(super) fn probe_at(&mut self, contact: &Contact, at: Instant) {
-        self.due.insert(contact.machine.clone(), (at, contact.node.address));
+        self.due.set(contact.machine.clone(), at);
+        self.addresses.insert(contact.machine.clone(), contact.node.address);
     }
 
     /// The leader was paused for `stall`, which must not count as any machine's silence.
     pub(super) fn postpone(&mut self, stall: Duration) {
-        self.due.values_mut().for_each(|(at, _)| *at += stall);
+        self.due.postpone_all(stall);
     }
 
     pub(super) fn start_probes(&mut self, io: &LeaderIo, now: Instant) {
-        let silent = self.due.extract_if(.., |_, (at, _)| *at <= now);
-        let silent = Vec::from_iter(silent.take(MAX_PROBES_AT_ONCE - self.under_way));
+        let silent = self.due.take_due(now, MAX_PROBES_AT_ONCE - self.under_way);
+        let silent = Vec::from_iter(silent.iter().filter_map(|it| self.addresses.remove_entry(it)));
         if silent.is_empty() {
             return;
         }
@@ -51,7 +54,7 @@ impl Reachability {
         io.spawn(async move {
             // A leader that is itself cut off for a moment must not suspect the whole farm.
             let has_quorum = leadership.confirm().await.is_ok();
-            let probes = silent.into_iter().map(async |(machine, (_, address))| {
+            let probes = silent.into_iter().map(async |(machine, address)| {
                 (machine, has_quorum && network.is_out_of_reach(address).await)
             });
             Finished::MachineProbes(join_all(Vec::from_iter(probes)).await)
@@ -62,6 +65,6 @@ impl Reachability {
     pub(super) fn finish_probes(&mut self, probes: Vec<(Arc<str>, bool)>) -> Vec<Arc<str>> {
         self.under_way -= probes.len();
         let gone = probes.into_iter().filter(|&(_, is_out_of_reach)| is_out_of_reach);
-        gone.map(|(machine, _)| machine).filter(|it| !self.due.contains_key(it)).collect()
+        gone.map(|(machine, _)| machine).filter(|it| self.due.get(it).is_none()).collect()
     }
 }

@@ -21,7 +21,7 @@ use kiln_protocol::{
 use kiln_types::{NodeId, NodeRef};
 use tokio::time::Instant;
 
-use super::{pace::Pace, probe};
+use super::{SPEAKS_AGAIN_WITHIN, pace::Pace, probe};
 use crate::leader::{LeaderIo, Sessions};
 
 /// How many nodes are on their way to the leader at once.
@@ -49,6 +49,9 @@ pub(super) struct Reconnection {
     reminded_at: Instant,
     /// The fewest nodes that have been absent at any tick.
     absent_count: usize,
+    /// The time that they all have until, and the time that their own deadlines were last moved to.
+    awaited_until: Instant,
+    timed_until: Instant,
     /// The previous leader, unless this node was. It has no share in the others' time.
     predecessor: Option<SocketAddr>,
 }
@@ -78,16 +81,18 @@ impl Reconnection {
             awaits_many: true,
             reminded_at: now,
             absent_count: usize::MAX,
+            awaited_until: now + RUN_LEASE,
+            timed_until: now + RUN_LEASE,
             predecessor: predecessor.filter(|&address| address != io.me.address),
         };
         io.leaders.announce_to_contacts(io.shard, io.me);
-        let absent = absent_nodes(sessions);
+        let absent = Vec::from_iter(sessions.absent_nodes());
         if io.leaders.has_relays() {
             absent.into_iter().filter(|&it| is_predecessor(it)).for_each(|it| probe(io, it, now));
             return this;
         } else if absent.len() <= 2 * WINDOW_NODES {
             // That is every farm without relays. Those that answer get more time if they need it.
-            this.await_last_nodes(io, sessions, absent, now);
+            this.await_last_nodes(io, sessions, now);
         }
         this.probe_next(WINDOW_NODES, io, sessions, now);
         this
@@ -117,22 +122,22 @@ impl Reconnection {
         now: Instant,
     ) {
         if self.awaits_many {
-            let absent = absent_nodes(sessions);
-            let few = sessions.node_count() / 100;
-            if few > 0 && absent.len() <= few && few < self.absent_count {
-                tracing::info!(shard = %io.shard, absent = absent.len(), "most nodes are back");
+            let (absent_count, few) = (sessions.absent_count(), sessions.node_count() / 100);
+            if few > 0 && absent_count <= few && few < self.absent_count {
+                tracing::info!(shard = %io.shard, absent = absent_count, "most nodes are back");
             }
-            self.extend_if_fewer(sessions, &absent, now);
+            self.extend_if_fewer(sessions, now);
             let has_stalled = self.stirred_at + STALLED_AFTER <= now;
-            if absent.len() <= WINDOW_NODES && (has_stalled || !io.leaders.has_relays()) {
-                self.await_last_nodes(io, sessions, absent, now);
+            if absent_count <= WINDOW_NODES && (has_stalled || !io.leaders.has_relays()) {
+                self.time_absent_nodes(sessions);
+                self.await_last_nodes(io, sessions, now);
             } else if has_stalled && self.untold.is_empty() {
                 // A node whose first try timed out waits for seconds before another, unless it is told.
-                self.untold.extend(absent);
+                self.untold.extend(sessions.absent_nodes());
             }
         }
         // Silent nodes make no room for others.
-        if self.stirred_at + STALLED_AFTER <= now {
+        if self.stirred_at + STALLED_AFTER <= now && (pace.room() > 0 || !io.leaders.has_relays()) {
             self.untold.retain(|node| !sessions.is_connected(node.id));
             let count = WINDOW_NODES.min(self.untold.len());
             self.probe_next(
@@ -144,7 +149,7 @@ impl Reconnection {
         }
         if self.reminded_at + REMIND_CONTACTS_EVERY <= now {
             self.reminded_at = now;
-            if sessions.contacts().any(|contact| !contact.is_connected()) {
+            if sessions.connected_count() < sessions.node_count() {
                 io.leaders.announce_to_contacts(io.shard, io.me);
             }
         }
@@ -152,29 +157,35 @@ impl Reconnection {
 
     /// However long a large farm takes to come, the last nodes are not late while the leader is still
     /// letting in those ahead of them.
-    fn extend_if_fewer(&mut self, sessions: &mut Sessions, absent: &[NodeRef], now: Instant) {
-        if absent.len() < self.absent_count {
-            self.absent_count = absent.len();
-            let have_most_come = 2 * sessions.contacts().filter(|it| it.is_connected()).count()
-                > sessions.node_count();
-            for node in absent.iter().filter(|it| Some(it.address) != self.predecessor) {
-                let until = now + SUSPECT_AFTER;
-                sessions.move_deadline(
-                    node.id,
-                    |at| if have_most_come { until } else { at.max(until) },
-                );
-            }
+    fn extend_if_fewer(&mut self, sessions: &mut Sessions, now: Instant) {
+        if sessions.absent_count() < self.absent_count {
+            self.absent_count = sessions.absent_count();
+            let (until, have_most_come) =
+                (now + SUSPECT_AFTER, 2 * sessions.connected_count() > sessions.node_count());
+            self.awaited_until = if have_most_come { until } else { self.awaited_until.max(until) };
+        }
+        // There may be thousands, so their own deadlines are moved only just before that would matter.
+        if self.timed_until.min(self.awaited_until) <= now + SPEAKS_AGAIN_WITHIN {
+            self.time_absent_nodes(sessions);
+        }
+    }
+
+    fn time_absent_nodes(&mut self, sessions: &mut Sessions) {
+        let (until, before) = (self.awaited_until, self.timed_until);
+        if until == before {
+            return;
+        }
+        self.timed_until = until;
+        let absent = sessions.absent_nodes().filter(|it| Some(it.address) != self.predecessor);
+        for node in Vec::from_iter(absent) {
+            // A deadline that has moved since is the node's own: it has said hello, or the leader was paused.
+            sessions.move_deadline(node.id, |at| if at == before { until } else { at.max(until) });
         }
     }
 
     /// The leader has room for all the absent nodes, so it tells them itself and starts their deadlines.
-    fn await_last_nodes(
-        &mut self,
-        io: &LeaderIo,
-        sessions: &mut Sessions,
-        absent: Vec<NodeRef>,
-        now: Instant,
-    ) {
+    fn await_last_nodes(&mut self, io: &LeaderIo, sessions: &mut Sessions, now: Instant) {
+        let absent = Vec::from_iter(sessions.absent_nodes());
         self.awaits_many = false;
         let ids = BTreeSet::from_iter(absent.iter().map(|node| node.id));
         self.untold.retain(|node| !ids.contains(&node.id));
@@ -203,10 +214,4 @@ impl Reconnection {
             }
         }
     }
-}
-
-/// The nodes that have neither connected nor been suspected.
-fn absent_nodes(sessions: &Sessions) -> Vec<NodeRef> {
-    let absent = sessions.contacts().filter(|it| !it.is_connected() && it.deadline.is_some());
-    absent.map(|contact| contact.node).collect()
 }

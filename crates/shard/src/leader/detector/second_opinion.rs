@@ -61,22 +61,23 @@ pub(in crate::leader) struct Verdicts {
 }
 
 impl SecondOpinion {
-    /// `silent` has the nodes that are within [`ANSWER_WITHIN`] of their deadlines.
+    /// `silent` has the nodes that are within [`ANSWER_WITHIN`] of their deadlines, and those deadlines.
     pub(super) fn tick(
         &mut self,
         io: &LeaderIo,
         pace: &mut Pace,
-        (sessions, silent): (&Sessions, &[&Contact]),
+        (sessions, silent): (&Sessions, &[(&Contact, Instant)]),
         heard: &HeardUntil,
         now: Instant,
     ) -> Verdicts {
         let is_timed = |node: &NodeRef| {
-            sessions.contact(node.id).is_some_and(|it| it.node == *node && it.deadline.is_some())
+            sessions.contact(node.id).is_some_and(|it| it.node == *node)
+                && sessions.deadline(node.id).is_some()
         };
         self.hung_up.retain(|node, _| is_timed(node) && !sessions.is_connected(node.id));
         let away = self.hung_up.iter().filter(|(_, at)| **at + CALL_AFTER_HANG_UP <= now);
         let doubted =
-            BTreeSet::from_iter(away.map(|it| *it.0).chain(silent.iter().map(|it| it.node)));
+            BTreeSet::from_iter(away.map(|it| *it.0).chain(silent.iter().map(|it| it.0.node)));
         let cleared = Vec::from_iter(self.doubts.extract_if(.., |node, _| !doubted.contains(node)));
         let alive =
             cleared.into_iter().filter(|(node, doubt)| doubt.awaits_answer && is_timed(node));
@@ -93,10 +94,10 @@ impl SecondOpinion {
         // Machines that have gone are found by other means. So this is overload, or else nobody is left to run tasks.
         let are_most_silent = self.doubts.len() > WINDOW_NODES.max(sessions.node_count() / 2);
         let mut verdicts = Verdicts::default();
-        for contact in silent.iter().filter(|it| heard.is_due_within(it, Duration::ZERO)) {
+        for &(contact, deadline) in silent.iter().filter(|(it, at)| *at <= heard.until(it)) {
             let Some(doubt) = self.doubts.get_mut(&contact.node) else { continue };
             let has_failed = doubt.unanswered_since.is_some_and(|at| at + ANSWER_WITHIN <= now);
-            let is_hopeless = contact.deadline.is_some_and(|at| at + LONGEST_DOUBT <= now);
+            let is_hopeless = deadline + LONGEST_DOUBT <= now;
             if has_failed && !is_slow && !are_most_silent || is_hopeless {
                 verdicts.lost.push(contact.node);
             } else if contact.last_grant().lease_until() <= heard.until(contact)
@@ -110,12 +111,15 @@ impl SecondOpinion {
     }
 
     fn call_some(&mut self, io: &LeaderIo, sessions: &Sessions, pace: &mut Pace, now: Instant) {
+        if pace.room() == 0 {
+            return;
+        }
         let is_due = |doubt: &Doubt| doubt.called_at.is_none_or(|at| at + PROBE_TIMEOUT <= now);
         let mut due = Vec::from_iter(self.doubts.iter_mut().filter(|(_, doubt)| is_due(doubt)));
         // The likeliest to have gone come first: those that have not answered before, and of those the longest silent.
         due.sort_by_cached_key(|(node, doubt)| {
             let answered_at = doubt.called_at.filter(|_| !doubt.awaits_answer);
-            (answered_at, sessions.contact(node.id).and_then(|it| it.deadline))
+            (answered_at, sessions.deadline(node.id))
         });
         due.truncate(pace.take(due.len()));
         for (&node, doubt) in due {

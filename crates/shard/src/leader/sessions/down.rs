@@ -44,12 +44,13 @@ impl Sessions {
     }
 
     fn down_addresses(&self) -> BTreeSet<SocketAddr> {
-        let mut down = Vec::from_iter(self.contacts().filter(|it| it.deadline.is_none()));
+        let mut down =
+            Vec::from_iter(self.contacts().filter(|it| self.deadline(it.node.id).is_none()));
         down.sort_by_cached_key(|it| Reverse(it.last_grant()));
         let mut addresses =
             BTreeSet::from_iter(down.iter().take(MAX_LISTED).map(|it| it.node.address));
         // Another node may have taken over the address of one that is down.
-        for up in self.contacts().filter(|it| it.deadline.is_some()) {
+        for up in self.contacts().filter(|it| self.deadline(it.node.id).is_some()) {
             addresses.remove(&up.node.address);
         }
         addresses

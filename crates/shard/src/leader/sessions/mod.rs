@@ -8,7 +8,12 @@ pub(super) mod flow;
 mod partners;
 mod rest;
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use kiln_ledger::{Ledger, Roster};
 use kiln_net::{MAX_PROBLEM_BYTES, MAX_PROBLEMS};
@@ -21,7 +26,10 @@ use tokio::time::Instant;
 
 pub(super) use self::channels::Orders;
 use self::{channels::Channels, down::DownList};
-use super::leases::{Grant, Granter, Line};
+use super::{
+    deadlines::Deadlines,
+    leases::{Grant, Granter, Line},
+};
 
 /// A node is told at once when this many of its events have been applied, since they fill its window.
 const MAX_UNACKNOWLEDGED_EVENTS: u64 = 16;
@@ -32,6 +40,11 @@ pub(super) struct Sessions {
     granter: Arc<Granter>,
     /// Every node that has been on the roster during this term, but for transient ones that have left it.
     contacts: BTreeMap<NodeId, Contact>,
+    /// When each will be suspected unless it is heard from. One that is suspected already has none.
+    deadlines: Deadlines<NodeId>,
+    /// Those that have a deadline and no session.
+    absent: BTreeSet<NodeId>,
+    connected_count: usize,
     /// The nodes that have orders waiting to be sent.
     unflushed: Vec<NodeId>,
     opened_count: u64,
@@ -42,8 +55,6 @@ pub(super) struct Sessions {
 pub(super) struct Contact {
     pub(super) node: NodeRef,
     pub(super) machine: Arc<str>,
-    /// When it will be suspected unless it is heard from, or `None` if it is suspected already.
-    pub(super) deadline: Option<Instant>,
     line: Arc<Line>,
     session: Option<Session>,
 }
@@ -70,7 +81,6 @@ impl Contact {
         Self {
             node: info.node,
             machine: info.machine.as_str().into(),
-            deadline: None,
             line: granter.add_node(info.node.id, Grant { asked_by: began }),
             session: None,
         }
@@ -96,6 +106,9 @@ impl Sessions {
             began,
             contacts: contacts.collect(),
             granter,
+            deadlines: Default::default(),
+            absent: Default::default(),
+            connected_count: 0,
             unflushed: Default::default(),
             opened_count: Default::default(),
             down_list: Default::default(),
@@ -103,7 +116,10 @@ impl Sessions {
     }
 
     pub(super) fn forget(&mut self, node: NodeId) {
+        self.close(node);
         self.contacts.remove(&node);
+        self.deadlines.remove(&node);
+        self.absent.remove(&node);
         self.granter.forget_node(node);
         self.down_list.is_current = false;
     }
@@ -124,9 +140,36 @@ impl Sessions {
         self.contact(node).is_some_and(Contact::is_connected)
     }
 
+    pub(super) fn connected_count(&self) -> usize {
+        self.connected_count
+    }
+
+    /// The nodes that have neither a session nor been suspected.
+    pub(super) fn absent_nodes(&self) -> impl Iterator<Item = NodeRef> {
+        self.absent.iter().filter_map(|&node| Some(self.contact(node)?.node))
+    }
+
+    pub(super) fn absent_count(&self) -> usize {
+        self.absent.len()
+    }
+
+    /// When the node will be suspected unless it is heard from, or `None` if it is suspected already.
+    pub(super) fn deadline(&self, node: NodeId) -> Option<Instant> {
+        self.deadlines.get(&node)
+    }
+
+    /// The nodes whose deadlines are no later than `time`, earliest first.
+    pub(super) fn due_by(
+        &self,
+        time: Instant,
+    ) -> impl DoubleEndedIterator<Item = (&Contact, Instant)> {
+        self.deadlines.due_by(time).filter_map(|(&node, at)| Some((self.contact(node)?, at)))
+    }
+
     pub(super) fn set_deadline(&mut self, node: NodeId, at: Instant) {
-        if let Some(contact) = self.contacts.get_mut(&node) {
-            self.down_list.is_current &= contact.deadline.replace(at).is_some();
+        if let Some(contact) = self.contacts.get(&node) {
+            self.down_list.is_current &= self.deadlines.set(node, at);
+            self.absent.extend((!contact.is_connected()).then_some(node));
         }
     }
 
@@ -136,25 +179,31 @@ impl Sessions {
         node: NodeId,
         to: impl FnOnce(Instant) -> Instant,
     ) -> Option<&Contact> {
-        let contact = self.contacts.get_mut(&node)?;
-        contact.deadline = contact.deadline.map(to);
-        Some(contact)
+        if let Some((before, at)) = self.deadline(node).map(|at| (at, to(at)))
+            && at != before
+        {
+            self.deadlines.set(node, at);
+        }
+        self.contact(node)
     }
 
     pub(super) fn postpone_deadlines(&mut self, by: Duration) {
-        self.contacts.values_mut().flat_map(|it| &mut it.deadline).for_each(|at| *at += by);
+        self.deadlines.postpone_all(by);
     }
 
     /// Notes that this incarnation is suspected. Returns false if it was already, or has been replaced.
     pub(super) fn clear_deadline(&mut self, node: NodeRef) -> bool {
         self.down_list.is_current = false;
-        let contact = self.contacts.get_mut(&node.id).filter(|contact| contact.node == node);
-        contact.and_then(|contact| contact.deadline.take()).is_some()
+        if self.contact(node.id).is_none_or(|contact| contact.node != node) {
+            return false;
+        }
+        self.absent.remove(&node.id);
+        self.deadlines.remove(&node.id)
     }
 
     /// Whether some node that is not yet suspected has been silent for half of the time allowed.
     pub(super) fn is_any_node_overdue(&self, now: Instant) -> bool {
-        self.contacts().filter_map(|it| it.deadline).any(|at| at < now + SUSPECT_AFTER / 2)
+        self.due_by(now + SUSPECT_AFTER / 2).next().is_some()
     }
 }
 
@@ -162,16 +211,17 @@ impl Sessions {
 impl Sessions {
     /// Opens a session in place of any that the node had, and welcomes the node to it.
     pub(super) fn open(&mut self, info: &NodeInfo, orders: Orders) -> SessionId {
+        self.close(info.node.id);
+        self.deadlines.set(info.node.id, Instant::now() + SUSPECT_AFTER);
+        self.absent.remove(&info.node.id);
+        self.connected_count += 1;
         self.opened_count += 1;
         self.down_list.is_current = false;
         let id = SessionId { term: self.term, number: self.opened_count };
         let contact = self.contacts.entry(info.node.id);
         let contact = contact.or_insert_with(|| Contact::new(info, &self.granter, self.began));
-        // The old session closes the line as it goes.
-        contact.session = None;
         contact.node = info.node;
         contact.machine = info.machine.as_str().into();
-        contact.deadline = Some(Instant::now() + SUSPECT_AFTER);
         contact.session = Some(Session {
             id,
             channels: Channels::new(id, orders, contact.line.clone()),
@@ -188,8 +238,9 @@ impl Sessions {
     }
 
     pub(super) fn close(&mut self, node: NodeId) {
-        if let Some(contact) = self.contacts.get_mut(&node) {
-            contact.session = None;
+        if self.contacts.get_mut(&node).and_then(|contact| contact.session.take()).is_some() {
+            self.connected_count -= 1;
+            self.absent.extend(self.deadline(node).map(|_| node));
         }
     }
 
