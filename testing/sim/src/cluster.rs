@@ -53,6 +53,7 @@ pub(crate) fn random_shape(rng: &mut Rng, layers: Layers, node_count: usize) -> 
         results: Default::default(),
         blobs: Default::default(),
         roster: Default::default(),
+        lateness: Default::default(),
         contacts: (0..node_count).map(|machine| address(machine, FIRST_PORT)).collect(),
         shard_count: if layers == Layers::All { rng.random_range(1..=2) } else { 1 },
         replica_count: pick(rng, &[3, 3, 3, 4, 4, 4, 5]).min(node_count),

@@ -29,6 +29,8 @@ pub(crate) struct HistoryData {
     pub cached: BTreeMap<TaskId, SpecHash>,
     /// The stragglers that a leader proposed a speculative attempt for, each with where in the log it asked.
     pub speculated: BTreeSet<(AttemptId, u64)>,
+    /// Each task that a leader assigned, with where in the log it did. This counts attempts that never began.
+    pub assigned: BTreeSet<(TaskId, u64)>,
     /// The machines whose nodes a leader has ever given up.
     pub lost_machines: BTreeSet<Machine>,
     /// Every attempt that reached a node.
@@ -51,6 +53,8 @@ pub(crate) struct HistoryData {
     /// The same for its state, at some lengths.
     pub states: BTreeMap<(ShardId, u64), u64>,
     pub outages: Outages,
+    /// The longest that leaders have been made to wait between two rounds.
+    pub longest_round: Duration,
     /// What a simulation of [consensus alone](crate::Layers::Consensus) has committed.
     pub commits: Commits,
     /// Who is at work and who waits, in [`Scenario::Waits`](crate::Scenario::Waits).

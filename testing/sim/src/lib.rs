@@ -7,6 +7,7 @@
 //! - `changes` changes a shard's members, and aims faults at each step of that.
 //! - `half_working` has the faults that pings do not show, and their deadlines.
 //! - `waits` checks that no task waits where it need not.
+//! - `late` makes leaders slow, and checks that this costs no attempts.
 //! - `relays` runs a farm that uses relays, and aims faults at those.
 //! - `commits` checks a run of consensus alone.
 //! - `history` is what clients and guests saw, and `check` holds it against the promises.
@@ -19,6 +20,7 @@ mod commits;
 mod faults;
 mod half_working;
 mod history;
+mod late;
 #[cfg(test)]
 mod leaders;
 mod node;

@@ -58,6 +58,7 @@ pub(crate) struct SimConfig {
     pub results: MemoryResults,
     pub blobs: MemoryBlobs,
     pub roster: Roster,
+    pub lateness: crate::late::Lateness,
 }
 
 /// One of the two parts of a divided farm.
@@ -276,7 +277,8 @@ impl Boot {
         });
         shards.serve(router);
         let history = self.history.clone();
-        shards.start(tap(started, history.clone()), Arc::new(AdmitAll(shape.results, shape.blobs)));
+        let services = AdmitAll(shape.results, shape.blobs, shape.lateness);
+        shards.start(tap(started, history.clone()), Arc::new(services));
         let (shard_count, partners) = (shape.shard_count, worker.partners());
         worker.start(Arc::new(SimRunner { machine, node, shard_count, partners, history }));
     }

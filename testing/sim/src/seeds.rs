@@ -28,6 +28,10 @@ pub enum Scenario {
     FailedRelay,
     /// Releases and everyday jobs on many small nodes and eight shards, with no faults. No task may wait needlessly.
     Waits,
+    /// The same jobs with relays, and leaders that are seconds behind. That must cost hardly any attempts.
+    Late,
+    /// Jobs and cancels under faults that come at random, while the leaders are behind.
+    LateFaults,
 }
 
 impl Scenario {
@@ -43,6 +47,8 @@ impl Scenario {
             Self::Relays => crate::relays::run(seed),
             Self::FailedRelay => crate::relays::run_failed_relay(seed),
             Self::Waits => crate::waits::run(seed),
+            Self::Late => crate::late::run(seed),
+            Self::LateFaults => crate::late::run_faults(seed),
         }
     }
 }

@@ -23,6 +23,8 @@ use crate::{
 
 /// States are compared once in this many entries.
 const STATE_EVERY: u64 = 200;
+/// As many events may wait for the shard as would without the tap. A late leader takes them all in one round.
+const EVENTS_AT_ONCE: usize = 64;
 
 pub(crate) fn tap(
     mut replicas: mpsc::Receiver<Replica<ShardEntry>>,
@@ -31,7 +33,7 @@ pub(crate) fn tap(
     let (started, tapped) = mpsc::channel(1);
     tokio::spawn(async move {
         while let Some(Replica { shard, events: source, control }) = replicas.recv().await {
-            let (sink, events) = mpsc::channel(1);
+            let (sink, events) = mpsc::channel(EVENTS_AT_ONCE);
             let clock = SeenClock::at(Duration::ZERO);
             let (history, resumption) = (history.clone(), None);
             let tap = Tap { shard, sink, history, length: 0, hash: 0, clock, resumption };
@@ -77,7 +79,9 @@ impl Tap {
                 ReplicaEvent::Lead(leadership) => {
                     self.history.count("leaderships");
                     self.history.lock().outages.on_leadership(self.shard, &self.clock);
-                    let (term, most_lag) = (leadership.term(), self.clock.most_lag());
+                    // A late shard applied each entry up to a round after the tap saw it.
+                    let most_lag = self.clock.most_lag() + self.history.lock().longest_round;
+                    let term = leadership.term();
                     self.resumption = Some(Resumption { term, at: now(), most_lag });
                     self.sink.send(ReplicaEvent::Lead(leadership)).await.ok()?;
                 }
@@ -94,6 +98,8 @@ impl Tap {
             for command in entry.commands() {
                 if let LedgerCommand::Speculate { of, .. } = command {
                     self.history.lock().speculated.insert((*of, self.length));
+                } else if let LedgerCommand::Assign { task, .. } = command {
+                    self.history.lock().assigned.insert((*task, self.length));
                 } else if let LedgerCommand::Lose { node, .. } = command {
                     self.history.lock().lost_machines.insert(machine_at(node.address));
                 }

@@ -56,6 +56,18 @@ fn no_task_waits_beside_an_idle_slot_or_long_within_its_share() {
 }
 
 #[test]
+fn late_leaders_cost_hardly_any_attempts() {
+    let totals = check(Scenario::Late, &Vec::from_iter(0..8));
+    assert_met(&totals, 2_000, &["tasks"]);
+}
+
+#[test]
+fn the_promises_hold_under_faults_while_leaders_are_late() {
+    let totals = check(Scenario::LateFaults, &Vec::from_iter(0..24));
+    assert_met(&totals, 50, &["jobs", "cancels acknowledged", "leaderships"]);
+}
+
+#[test]
 fn no_commit_is_lost_while_members_change() {
     let totals = check(Scenario::Consensus, &Vec::from_iter(0..120));
     let changes =

@@ -18,7 +18,7 @@ use kiln_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{now, outages};
+use crate::{late::Lateness, now, outages};
 
 const COMMON_PLANS: u64 = 12;
 const ANY_HANDLE: Handle = Handle { kind: ObjectKind::Blob, len_bytes: 0, hash: [0; 32] };
@@ -82,7 +82,7 @@ fn text_in(object: &Object) -> String {
 }
 
 /// There is no module to check, and no store.
-pub(crate) struct AdmitAll(pub MemoryResults, pub MemoryBlobs);
+pub(crate) struct AdmitAll(pub MemoryResults, pub MemoryBlobs, pub Lateness);
 
 #[async_trait::async_trait]
 impl ShardServices for AdmitAll {
@@ -115,6 +115,10 @@ impl ShardServices for AdmitAll {
             longest = longest.max(due.elapsed());
         }
         longest
+    }
+
+    async fn between_rounds(&self) {
+        self.2.wait().await;
     }
 
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
