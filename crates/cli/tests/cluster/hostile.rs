@@ -87,8 +87,8 @@ fn no_thread_waits_much_longer_for_a_processor_than_other_programs_do() {
     let niceness = |id| rustix::process::getpriority_process(rustix::process::Pid::from_raw(id));
     let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
     let ids = threads.map(|it| it.file_name().to_str().unwrap().parse().unwrap());
-    let gap = ids.flat_map(niceness).max().unwrap() - niceness(std::process::id() as i32).unwrap();
-    assert!(gap <= 5, "a thread is {gap} steps below the priority that the node was given");
+    let gap = ids.flat_map(niceness).max().unwrap() - niceness(pid as i32).unwrap();
+    assert!(gap <= 5, "a thread is {gap} steps below the node's own priority");
 }
 
 #[test]

@@ -124,7 +124,7 @@ impl Listener {
         let acceptor = Acceptor {
             credential: credential.clone(),
             router: router.into(),
-            overflow: Overflow::new(self.backlog.reads.clone(), runtimes.on_control_thread),
+            overflow: Overflow::new(self.backlog.reads.clone()),
             runtimes,
             strangers: Strangers::new(STRANGERS),
             strangers_while_scarce: Strangers::new(STRANGERS_WHILE_SCARCE),
@@ -235,9 +235,7 @@ impl Acceptor {
             (true, Precedence::Express) => express::runtime_or(&self.runtimes.bulk).spawn(serve),
             (true, _) => self.runtimes.bulk.spawn(serve),
             (false, Precedence::Replica) => self.runtimes.raft.spawn(serve),
-            (false, _) if is_urgent => {
-                self.runtimes.control.spawn(self.overflow.clone().run_urgent(serve))
-            }
+            (false, _) if is_urgent => self.runtimes.control.spawn(Overflow::run_urgent(serve)),
             (false, _) => self.runtimes.control.spawn(self.overflow.clone().run(is_relays, serve)),
         };
     }

@@ -47,8 +47,6 @@ pub struct Runtimes {
     pub bulk: Handle,
     /// For accepting connections and sorting them, and for replicas' handshakes.
     pub accepting: Handle,
-    /// Each further control thread that a listener starts calls this first.
-    pub on_control_thread: fn(),
 }
 
 impl Runtimes {
@@ -60,7 +58,7 @@ impl Runtimes {
     /// Everything on one runtime.
     pub fn all_on(runtime: &Handle) -> Self {
         let [control, raft, bulk, accepting] = [(); 4].map(|()| runtime.clone());
-        Self { control, raft, bulk, accepting, on_control_thread: || {} }
+        Self { control, raft, bulk, accepting }
     }
 
     fn of(&self, lane: Lane, precedence: Precedence) -> &Handle {

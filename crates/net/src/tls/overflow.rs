@@ -35,16 +35,15 @@ static URGENT: OnceLock<Runtime> = OnceLock::new();
 pub(super) struct Overflow {
     permits: Arc<Semaphore>,
     reads: Queue,
-    on_thread_start: fn(),
 }
 
 impl Overflow {
-    pub(super) fn new(reads: Queue, on_thread_start: fn()) -> Self {
-        Self { permits: Semaphore::new(CONTROL_THREAD_CONNECTIONS).into(), reads, on_thread_start }
+    pub(super) fn new(reads: Queue) -> Self {
+        Self { permits: Semaphore::new(CONTROL_THREAD_CONNECTIONS).into(), reads }
     }
 
     /// Runs `connection` here if there is room, and otherwise on the other threads, as also if it
-    /// `carries_many`. Call it on the control thread, so that those inherit no lower priority.
+    /// `carries_many`. Call it on the control thread, so that those inherit its priority.
     pub(super) async fn run(
         self,
         carries_many: bool,
@@ -58,8 +57,8 @@ impl Overflow {
     }
 
     /// Runs `connection` on the thread for urgent ones. Call this on the control thread too.
-    pub(super) async fn run_urgent(self, connection: impl Future<Output = ()> + Send + 'static) {
-        self.start(&URGENT, "leases", 1);
+    pub(super) async fn run_urgent(connection: impl Future<Output = ()> + Send + 'static) {
+        start(&URGENT, "leases", 1);
         match URGENT.get() {
             Some(runtime) => drop(runtime.spawn(connection)),
             None => connection.await,
@@ -67,27 +66,27 @@ impl Overflow {
     }
 
     fn ordinary_runtime(&self) -> Option<&'static Runtime> {
-        if self.start(&ORDINARY, "control", THREADS) {
+        if start(&ORDINARY, "control", THREADS) {
             tokio::spawn(measure(self.reads.clone()));
         }
         ORDINARY.get()
     }
+}
 
-    /// Returns whether this call has started the threads. If they cannot be started, as for lack of descriptors,
-    /// the next connection tries again.
-    fn start(&self, runtime: &OnceLock<Runtime>, name: &str, thread_count: usize) -> bool {
-        if runtime.get().is_some() {
-            return false;
-        }
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(thread_count).thread_name(name).enable_all();
-        match builder.on_thread_start(self.on_thread_start).build().map(|it| runtime.set(it)) {
-            Ok(Ok(())) => return true,
-            Ok(Err(spare)) => spare.shutdown_background(),
-            Err(error) => tracing::debug!(%error, "cannot start more control threads"),
-        }
-        false
+/// Returns whether this call has started the threads. If they cannot be started, as for lack of descriptors,
+/// the next connection tries again.
+fn start(runtime: &OnceLock<Runtime>, name: &str, thread_count: usize) -> bool {
+    if runtime.get().is_some() {
+        return false;
     }
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(thread_count).thread_name(name).enable_all();
+    match builder.build().map(|it| runtime.set(it)) {
+        Ok(Ok(())) => return true,
+        Ok(Err(spare)) => spare.shutdown_background(),
+        Err(error) => tracing::debug!(%error, "cannot start more control threads"),
+    }
+    false
 }
 
 /// Keeps a task of no work in each runtime's queue. It waits there as long as a connection's read or write does.

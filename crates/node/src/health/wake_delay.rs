@@ -8,7 +8,7 @@ use std::{
 
 use tokio::sync::oneshot;
 
-use crate::threads::{raise_priority, set_scheduling_policy};
+use crate::threads::set_scheduling_policy;
 
 const SAMPLES: u32 = 19;
 /// This divides no round number of milliseconds, so the samples fall in every part of a CPU quota's
@@ -25,9 +25,7 @@ pub(crate) async fn measure() -> Duration {
 /// Returns the delay that a quarter of the wakes exceed, so a process that runs only half of the time
 /// shows one. This thread preempts guests when it wakes, so a node that is merely busy shows none.
 fn sample() -> Duration {
-    // It has the same priority as a leader's thread.
-    raise_priority();
-    set_scheduling_policy(libc::SCHED_OTHER | libc::SCHED_RESET_ON_FORK);
+    set_scheduling_policy(libc::SCHED_OTHER);
     let began = Instant::now();
     let sample = |number| {
         let due = began + SAMPLE_GAP * number;

@@ -57,7 +57,7 @@ use crate::{
     observation::Observations,
     reuse::ReplicaDirectory,
     shard_backend::ShardBackend,
-    threads::{raise_priority, set_scheduling_policy},
+    threads::set_scheduling_policy,
 };
 
 /// On a busy machine, moving data yields to leases and consensus, and guests yield to both. The
@@ -79,16 +79,13 @@ pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
         data_runtime("bulk", (config.slots as usize).div_ceil(4).clamp(2, 8), BULK_NICENESS)?;
     let express_count = (config.slots as usize).div_ceil(8).clamp(1, 8);
     kiln_net::express::install(data_runtime("express", express_count, EXPRESS_NICENESS)?);
-    let mut raft = Builder::new_current_thread();
-    raft.thread_name("ledger-disk").on_thread_start(raise_priority);
     let runtimes = Runtimes {
         control: control.handle().clone(),
         // On the control thread, each step of a heartbeat would wait for a round of thousands of nodes'
         // messages, and a leader that was merely behind would lose its quorum.
-        raft: start_thread("raft", &mut raft)?,
+        raft: start_thread("raft", Builder::new_current_thread().thread_name("ledger-disk"))?,
         bulk,
         accepting: start_thread("accepting", &mut Builder::new_current_thread())?,
-        on_control_thread: raise_priority,
     };
     control.block_on(serve(config, compiler, runtimes))
 }
@@ -181,19 +178,12 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     shards.start(opened, Arc::new(backend));
     runtimes.bulk.spawn(callbacks::run_while_leading(info.node, shards.clone(), leaders.clone()));
     start_sessions(worker.clone(), NodeRunner(context.clone()))?;
-    raise_control_priorities(&runtimes);
     let terminate = signal(SignalKind::terminate())?;
     tracing::info!(name = config.name, %address, "started");
     let saved = async { _ = tokio::join!(observations.saved(), profiles.saved()) };
     shutdown::until_handed_over(terminate, &config, &worker, store, saved, &replicas).await;
     // All that was acknowledged is on disk, and guests' threads need not be waited for.
     std::process::exit(0)
-}
-
-/// The other threads' priorities are worked out from the control thread's, so call this once they all have been.
-fn raise_control_priorities(runtimes: &Runtimes) {
-    raise_priority();
-    runtimes.raft.spawn(async { raise_priority() });
 }
 
 /// The worker's sessions have a thread of their own. So a saturated leader does not delay its own
