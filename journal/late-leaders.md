@@ -44,7 +44,7 @@ Over all eight seeds, those three made 1.33, 1.20 and 1.01 attempts a task. The 
 With rounds of 1 s or less these grants gained little, since nearly all the excess there was tasks that were handed back.
 
 **On one overloaded machine, this change alone was a loss.** An unoptimised build on six processors took 84 s and 1.18 attempts a task before it, and had not finished after 150 s with it.
-Its late grants took a median of 1.0 s, of which 0.4 s were at the leader, but the nodes' sessions used about twice the processor time. The likely cause is that a node used to fall silent after two unanswered renewals, and now went on racing its relays for every grant over 0.4 s.
+Its late grants took a median of 1.0 s, of which 0.4 s were at the leader, but the nodes' sessions used about twice the processor time in all. The likely cause is that a node used to fall silent after two unanswered renewals, and now went on racing its relays for every grant over 0.4 s.
 Those races have since been removed. That run was not repeated with today's code and ordinary priorities.
 
 **Cost.** Each node with a replica has one more thread. Among 6,000 nodes it takes 0.3 to 0.4 of a processor. It runs on Tokio's multi-threaded runtime, which runs a task as soon as another wakes it. So each grant probably costs a write to its trunk, where a runtime of one thread would gather them. That was not tried.
@@ -59,7 +59,7 @@ Those races have since been removed. That run was not repeated with today's code
 | The same, with its control threads raised by hand | 87 | 1.06 | 42 |
 | Unoptimised on six processors, with the new grants and the priority, twice | Not finished after 150 | | |
 
-In the first of those last runs, only 42 grants outlasted their permits, against 22,111 without the priority. But the raised threads took 40% of the processors, and starved others that a lease also needs.
+In the first of those last runs, only 42 grants outlasted their permits, against 22,111 without the priority. But the raised threads took 37% of the processors, and starved others that a lease also needs.
 A leader's accepting thread waited for up to 100 s of the 150, and the nodes' sessions for 70. After one change of leader, the tasks of 195 nodes were moved because their leases had ended.
 
 A comparison of optimised builds failed to start on a crowded machine. The gain needs a privilege, and the harm was seen twice, so the priority was removed. Raising every thread that a session's return passes through, handshakes included, was not tried.
@@ -87,5 +87,7 @@ Some scans remain: of the roster when it has changed, and once a second for tran
 That was unoptimised, at 0b8eadec, and the nodes' processors were the limit. Throughput holds, and no node was lost. **The target for latency is missed,** since such a job's tasks take 0.2 s.
 Clients keep trying for a minute, so their submits keep the shards full. And a shard admits 200 jobs more than its slots in use, although a task that only waits for a processor or for a commit holds a slot too.
 
-On a simulated clock, with 4,000 slots and a slow log, latency was back from 203 to 231 ms within the 10 s. But 320 jobs a second ended only 178 a second.
+On a simulated clock, 80 slots ended 100 jobs a second at their peak, and 99 when 200 were offered. A job that came 10 s after the load took 2.1 s, against 0.2.
+
+With 4,000 slots and a slow log, latency was back from 203 to 231 ms within the 10 s. But 320 jobs a second ended only 178 a second.
 Counting only the slots that were in use when a commit last took under 250 ms made that 217. It is not kept, because it was not tried on a real farm, where one release can make a shard's commits take seconds, and small jobs would then wait for admission as well.
