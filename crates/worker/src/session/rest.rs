@@ -2,7 +2,7 @@
 //!
 //! So a session that has nothing of its shard *rests*. It renews only often enough
 //! to keep its lease, and lets its permit lapse. Meanwhile the node sends its relay a pulse each second, and the
-//! relay tells the leader. The session wakes when it has news, or when the leader has work for it.
+//! relay tells the leader. The session wakes when the leader has work for it, or it has other news than its load.
 
 use std::time::Duration;
 
@@ -40,6 +40,7 @@ impl OpenSession<'_> {
             return false;
         }
         self.silence.excuse();
+        self.report_load();
         self.renewal.as_mut().reset(self.shared.next_tick(PULSE_EVERY));
         true
     }
@@ -47,10 +48,21 @@ impl OpenSession<'_> {
     fn has_news(&mut self) -> bool {
         let Some(state) = self.shared.state.try_lock() else { return true };
         let load = state.load_for(self.shard, self.starts_seen);
+        // Any frame makes the leader expect another within seconds, which only a relay's word can stand in for.
         self.vouch()
             || self.is_in_use(&state)
-            || self.reported.is_none_or(|last| last.load.is_outdated_by(&load))
+            || self.reported.is_none_or(|it| !self.is_relayed && it.load.is_outdated_by(&load))
             || self.shared.leaders.network().problems().list() != self.reported_problems
+    }
+
+    /// On a busy farm other shards' tasks change the load all the time. Saying so needs no permit, and so no grant.
+    fn report_load(&mut self) {
+        let Some(mut state) = self.shared.state.try_lock() else { return };
+        let load = state.load_for(self.shard, self.starts_seen);
+        if self.reported.is_some_and(|last| last.load.is_outdated_by(&load)) {
+            let report = self.next_report(load, state.outbox(self.shard));
+            self.control.unsent.extend(report.map(ControlRequest::Load));
+        }
     }
 
     /// It sends the pulse, if that is needed. While a farm starts, its nodes rest before they have relays, so
