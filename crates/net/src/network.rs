@@ -341,7 +341,7 @@ impl Network {
         // It is boxed, to keep every connection's task small.
         let (connect, began) = (Box::pin(relays.connect(to, class)), Instant::now());
         // The slack may grow meanwhile.
-        let may_be_busy = || began.elapsed() < relays.slack();
+        let may_be_busy = || began.elapsed() < relays.slack() || relays.is_in_reach(to);
         Ok((self.greet(to, purpose, false, connect, may_be_busy).await?, true))
     }
 

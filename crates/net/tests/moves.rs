@@ -192,3 +192,19 @@ async fn no_node_dials_a_replica_that_is_far_behind_and_still_sending() {
     }
     assert_eq!(farm.nodes.iter().filter(|it| it.dialler.1.lock().contains(&replica)).count(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_waits_for_a_replica_that_is_slow_to_accept_a_stream_and_still_sending() {
+    let farm = Farm::start(2).await;
+    let (sender, _receiver) = farm.open().await;
+    farm.replica.processor.set_costs(Costs { backlog: 3 * SECOND, ..Costs::default() });
+    tokio::spawn(async move {
+        while sender.send(&(0, Vec::new())).is_ok() {
+            sleep(SECOND / 2).await;
+        }
+    });
+    sleep(10 * SECOND).await;
+    let began = Instant::now();
+    farm.nodes[1].network.open::<Mirror>(farm.replica.endpoint.address()).await.unwrap();
+    assert!(began.elapsed() >= 6 * SECOND, "it was not kept waiting");
+}

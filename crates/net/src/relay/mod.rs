@@ -99,7 +99,7 @@ struct RelaysInner {
     passes: Mutex<BTreeMap<SocketAddr, PendingPass>>,
     movable: Mutex<Movable>,
     /// The replicas whose ways are being checked.
-    checking: Mutex<BTreeSet<SocketAddr>>,
+    checking: Mutex<BTreeSet<(SocketAddr, Class)>>,
     /// When one was last late.
     late_at: Mutex<Option<Instant>>,
     own_news: watch::Sender<Bytes>,
@@ -228,15 +228,27 @@ impl Relays {
     /// `replica` is late with an answer. In the background, this finds out whether another way is quicker.
     /// If so, the circuits to it move to that way.
     pub fn check_way_to(&self, replica: SocketAddr) {
+        self.check(replica, Class::Urgent);
+        self.check(replica, Class::Ordinary);
+    }
+
+    /// The same, if only an [urgent](crate::Stream::IS_URGENT) stream is known to be late.
+    pub fn check_urgent_way_to(&self, replica: SocketAddr) {
+        self.check(replica, Class::Urgent);
+    }
+
+    fn check(&self, replica: SocketAddr, class: Class) {
         if self.is_wanted() {
             *self.0.late_at.lock() = Some(Instant::now());
         }
-        if self.is_in_use() && self.0.checking.lock().insert(replica) {
+        if self.is_in_use() && self.0.checking.lock().insert((replica, class)) {
             let this = self.clone();
             tokio::spawn(async move {
-                let probe = |class| this.race((replica, class), Aim::Probe, Field::Any);
-                _ = futures::future::join(probe(Class::Urgent), probe(Class::Ordinary)).await;
-                this.0.checking.lock().remove(&replica);
+                match class {
+                    Class::Urgent => this.check_urgent_way(replica).await,
+                    _ => drop(this.race((replica, class), Aim::Probe, Field::Any).await),
+                }
+                this.0.checking.lock().remove(&(replica, class));
             });
         }
     }
@@ -272,7 +284,7 @@ impl Relays {
         let open = async || {
             let (pass, nonce) = (self.pass(replica).await?, self.next_nonce());
             let aim = Aim::Traffic { claim: pass.claim.clone(), nonce };
-            let (circuit, theirs) = self.race((replica, class), aim, Field::Any).await?;
+            let (circuit, theirs) = self.race_patiently((replica, class), aim).await?;
             let keys = pass.keys([nonce, theirs]);
             self.keep_moving(&circuit, (replica, class), (theirs, keys[0]));
             pass.secure(&*self.0.prover, circuit, keys)

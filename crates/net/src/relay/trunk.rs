@@ -338,7 +338,7 @@ impl Trunk {
         loop {
             self.opened.notified().await;
             let (heard_count, mut is_overtaken) = (self.heard_count(), false);
-            let mut pause = DOUBT_AFTER;
+            let (mut pause, silent_since) = (DOUBT_AFTER, Instant::now());
             while self.state.lock().awaits_answer {
                 sleep(pause).await;
                 if self.heard_count() > heard_count {
@@ -349,10 +349,25 @@ impl Trunk {
                     continue;
                 }
                 let began = Instant::now();
-                is_overtaken = dial().await.is_ok();
+                is_overtaken = match dial().await {
+                    Ok(pipe) => self.is_overtaken_by(pipe, silent_since.elapsed()).await,
+                    Err(_) => false,
+                };
                 // A far end that is slow to let a connection in will be slow to answer too.
                 pause = if is_overtaken { DOUBT_AFTER + began.elapsed() } else { DOUBT_AFTER };
             }
+        }
+    }
+
+    /// Whether `pipe` echoes within `limit`, and this trunk is still silent. A handshake is not enough, since
+    /// another thread does those, and may be prompt while the one that reads trunks is seconds behind.
+    async fn is_overtaken_by(&self, pipe: Box<dyn Pipe>, limit: Duration) -> bool {
+        let rival = Self::default();
+        tokio::select! {
+            biased;
+            echo = rival.round_trip() => echo.is_ok() && self.state.lock().awaits_answer,
+            _ = rival.carry(pipe, drop) => false,
+            () = sleep(limit) => false,
         }
     }
 }
@@ -371,5 +386,26 @@ fn second_hand(error: NetError) -> NetError {
     match error.is_link_failure() {
         true => error,
         false => NetError::Unreachable(format!("the relay says: {error}")),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_trunk_is_left_only_for_a_connection_that_answers() {
+    for does_answer in [false, true] {
+        let (trunk, dial_count) = (Arc::<Trunk>::default(), std::cell::Cell::new(0));
+        let _circuit = trunk.open(([10, 0, 0, 1], 1).into(), true, Bytes::new()).unwrap();
+        let dial = || {
+            dial_count.set(dial_count.get() + 1);
+            let (near, far) = tokio::io::duplex(1 << 10);
+            tokio::spawn(async move {
+                let end = Trunk::default();
+                let echo = |_| does_answer.then(|| end.send(FrameKind::Pong, ECHO, Bytes::new()));
+                end.carry(Box::new(far), |frame| _ = echo(frame)).await
+            });
+            std::future::ready(Ok(Box::new(near) as Box<dyn Pipe>))
+        };
+        let overtaken = trunk.until_overtaken(dial, || false);
+        assert_eq!(tokio::time::timeout(30 * DOUBT_AFTER, overtaken).await.is_ok(), does_answer);
+        assert!(dial_count.get() <= 5, "{dial_count:?} handshakes");
     }
 }

@@ -7,10 +7,10 @@
 //! Relays answer probes themselves, from their own trunks to the replica. So a node asks its standby only if its
 //! relay is silent or has no answer from the replica, and neither question costs the replica anything for each node.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Relays,
@@ -68,6 +68,8 @@ pub(super) struct Ways {
     taken: BTreeMap<(SocketAddr, Class), Way>,
     /// Since when no race to each replica has been won.
     failing: BTreeMap<SocketAddr, Instant>,
+    /// When one was last won.
+    reached: BTreeMap<SocketAddr, Instant>,
     pub invited: BTreeMap<SocketAddr, Instant>,
     /// When this node was let in with a crowd, and until when that is taken to be joining.
     crowded: Option<(Instant, Instant)>,
@@ -194,6 +196,44 @@ pub(super) enum Field {
 }
 
 impl Relays {
+    /// Whether `replica` has lately answered this node, or a relay that this node has asked. If it is slow to accept
+    /// a circuit, it is then only busy.
+    pub fn is_in_reach(&self, replica: SocketAddr) -> bool {
+        self.ways().reached.get(&replica).is_some_and(|at| at.elapsed() < TICK * RACE_TICKS)
+    }
+
+    /// Runs a race for `aim`. While that is slow, it asks the relays whether the replica is in reach.
+    pub(super) async fn race_patiently(
+        &self,
+        goal: (SocketAddr, Class),
+        aim: Aim,
+    ) -> Result<(Circuit, u128), NetError> {
+        let mut race = pin!(self.race(goal, aim, Field::Any));
+        loop {
+            let ask = async {
+                sleep(TICK * LIVE_WAY_TICKS).await;
+                Box::pin(self.race(goal, Aim::Probe, Field::Any)).await
+            };
+            tokio::select! {
+                biased;
+                opened = &mut race => return opened,
+                _ = ask => {}
+            }
+        }
+    }
+
+    /// Finds out whether another way is quicker for leases. If so, other streams and calls leave the slow one too.
+    pub(super) async fn check_urgent_way(&self, replica: SocketAddr) {
+        let taken = |class| self.ways().taken((replica, class));
+        let before = taken(Class::Urgent);
+        _ = self.race((replica, Class::Urgent), Aim::Probe, Field::Any).await;
+        if let Some(way) = taken(Class::Urgent).filter(|&it| Some(it) != before)
+            && taken(Class::Ordinary) == before
+        {
+            self.settle((replica, Class::Ordinary), way, Vec::new());
+        }
+    }
+
     /// Opens a circuit to `replica` by whichever way answers. Returns it with the replica's nonce.
     pub(super) async fn race(
         &self,
@@ -210,7 +250,12 @@ impl Relays {
         let is_hurried = class == Class::Urgent || field == Field::PreferredOnly;
         let head_start = if is_hurried { URGENT_HEAD_START_TICKS } else { HEAD_START_TICKS };
         let mut best = Err(NetError::Silent);
-        while tick < last_tick.unwrap_or_else(|| RACE_TICKS * self.ways().patience()) {
+        // Another opening would only join the back of the same queue.
+        let may_wait = || !matches!(aim, Aim::Probe) && self.is_in_reach(replica);
+        while last_tick.map_or_else(
+            || tick < RACE_TICKS * self.ways().patience() || may_wait(),
+            |last| tick < last,
+        ) {
             let patience = self.ways().patience();
             let is_due =
                 entrants.last().is_none_or(|it| it.began_tick + head_start * patience <= tick);
@@ -302,6 +347,7 @@ impl Relays {
     fn settle(&self, (replica, class): (SocketAddr, Class), way: Way, dead: Vec<SocketAddr>) {
         let mut ways = self.ways();
         ways.failing.remove(&replica);
+        ways.reached.insert(replica, Instant::now());
         let left = ways.taken.insert((replica, class), way).filter(|&left| left != way);
         ways.taken.retain(|(replica, _), way| way == replica || !dead.contains(way));
         for &relay in &dead {

@@ -275,7 +275,7 @@ impl<'a> OpenSession<'a> {
                 }
                 () = &mut self.lateness, if self.awaits_relayed_grant => {
                     self.awaits_relayed_grant = false;
-                    self.shared.leaders.check_way_to(self.leader.address);
+                    self.shared.leaders.relays().inspect(|it| it.check_urgent_way_to(self.leader.address));
                 }
                 () = wake_session.notified(), if !is_rate_limited => {}
                 () = sleep(FRAME_GAP), if is_rate_limited => {}

@@ -64,7 +64,9 @@ impl Route {
             tokio::try_join!(biased; network.open::<SessionStream>(to), network.open::<ControlStream>(to))
         };
         // A node that dialled again would lose its place in a busy leader's line.
-        let opened = Patience::within(leaders.redial_after(), || network.is_busy(to), direct).await;
+        let is_busy =
+            || network.is_busy(to) || leaders.relays_in_use().is_some_and(|it| it.is_in_reach(to));
+        let opened = Patience::within(leaders.redial_after(), is_busy, direct).await;
         let error = match opened.unwrap_or(Err(NetError::Silent)) {
             Err(error) if error.is_link_failure() && !is_relayed && !network.is_busy(to) => error,
             opened => {
