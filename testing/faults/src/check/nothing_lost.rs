@@ -1,13 +1,13 @@
 //! Promise 5. Accepted jobs finish, interrupted tasks restart in time, and finished ones do not.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use kiln_audit_plan::{Complaint, failed_nonce, fails};
 
 use super::{Promise::NothingLost, Verdict};
 use crate::{
     history::History,
-    record::{Event, Kind, Line, Outcome},
+    record::{Event, Fault, Kind, Line, Outcome},
     traces::Attempt,
 };
 
@@ -17,6 +17,8 @@ const SILENT_RESTART_S: f64 = 5.0;
 const AFTERMATH_S: f64 = 2.0;
 /// By then a result has been committed, unless there was a fault.
 const COMMIT_S: f64 = 2.0;
+/// A lease lasts 8 s from a renewal, which an outage follows by up to a second. Its end is noticed in half a second.
+const LEASE_ENDS_AFTER_S: Range<f64> = 6.9..8.6;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     jobs_finish(history, verdict);
@@ -170,10 +172,19 @@ fn finished_tasks_are_not_repeated(history: &History, attempt: &Attempt, verdict
     if again.is_some()
         && !history.was_cancelled_by_guest(&attempt.task)
         && !asked_for_a_retry(history, attempt)
+        && !lost_its_lease(history, attempt, stop_s)
     {
         let at = history.clock(stop_s);
         verdict.broken(NothingLost, format!("{attempt} finished at {at}, and was run again"));
     }
+}
+
+/// Promise 4 stops a guest whose shard has had no quorum for a lease's time. Such a guest has not finished.
+fn lost_its_lease(history: &History, attempt: &Attempt, stop_s: f64) -> bool {
+    let may_end_a_quorum = |it: &Fault| it.nodes.len() > 1 && it.kind.may_lose_a_node();
+    let mut outages = history.faults.iter().filter(|(_, fault)| may_end_a_quorum(fault));
+    attempt.offer_s.is_none()
+        && outages.any(|(span, _)| LEASE_ENDS_AFTER_S.contains(&(stop_s - span.start)))
 }
 
 fn asked_for_a_retry(history: &History, attempt: &Attempt) -> bool {

@@ -407,6 +407,22 @@ fn only_a_fault_that_could_have_cost_its_result_excuses_a_repeated_task() {
 }
 
 #[test]
+fn a_guest_that_stops_with_its_lease_may_run_again_and_one_that_had_a_result_may_not() {
+    for (from_s, offer_s, broken) in
+        [(12.0, None, &[][..]), (12.0, Some(20.1), &[NothingLost]), (15.0, None, &[NothingLost])]
+    {
+        check(broken, |lines, attempts| {
+            let mut fault = fault("isolate", from_s, from_s + 1.0);
+            fault["nodes"] = json!(["n1", "n2"]);
+            lines.push(fault);
+            let task = "1".repeat(JOB.len());
+            attempts.push(Attempt { task: task.clone(), offer_s, ..attempt("", 1, 10.0, 20.0) });
+            attempts.push(Attempt { task, ..attempt("", 2, 23.0, 24.0) });
+        });
+    }
+}
+
+#[test]
 fn a_task_that_is_fenced_on_a_sick_node_must_still_be_elsewhere_in_time() {
     for (start_s, broken) in [(24.0, &[][..]), (25.5, &[Quarantine])] {
         check(broken, |lines, attempts| {
