@@ -47,8 +47,9 @@ The load was `release --profile thousand --nodes 200 --slots 6 --shards 8 --task
 
 These were measured together, so what each gains by itself on a real farm is not known. `crates/net/tests/moves.rs` and `crates/shard/tests/shard/lateness.rs` show the rules one at a time.
 
-**The last row is a collapse that remains.** Nearly all of its failures are dials, and few reach a hello. The same build collapsed without relays too: after 70 s replicas found that new connections to their leaders did not get through, seven handovers followed, and nodes' dials timed out for two minutes.
-In a later run 181,000 grants were late, and all but a few hundred had been at the leader for under a second. So the likely cause is that the threads which accept connections and run a node's sessions keep the ordinary priority, while the others were raised. That was not tested.
+**The last row is another collapse.** Nearly all of its failures are dials, and few reach a hello. The same build collapsed without relays too: after 70 s replicas found that new connections to their leaders did not get through, seven handovers followed, and nodes' dials timed out for two minutes.
+In a later run 181,000 grants were late, and all but a few hundred had been at the leader for under a second. Both builds raised the control threads' priority above that of the threads which accept connections and run a node's sessions. 8f350d1c took that out, and this load was not run again afterwards.
+A direct dial that a starved leader leaves unanswered is still given up after 3 s and the slack, and made again.
 
 ## What resting costs a busy farm
 
