@@ -144,10 +144,19 @@ impl NodeLoad {
             }
     }
 
-    /// Whether the leader must be told the current load, `now`, at once. The leader last heard
-    /// `self`, and adjusts it for the starts that it has sent since. If that leads to the same
-    /// placements as `now` would, the report can wait for the next renewal.
+    /// Whether the leader must be told the current load, `now`, at once. One that asks for its places learns of
+    /// bad news from a refusal, if it ever matters. So only good news is urgent for that one.
+    pub fn needs_report_of(&self, now: &Self) -> bool {
+        self.differs_from(now, self.spare > 0)
+    }
+
+    /// Whether the leader would place tasks differently if it knew the current load, `now`.
     pub fn is_outdated_by(&self, now: &Self) -> bool {
+        self.differs_from(now, true)
+    }
+
+    /// The leader last heard `self`, and adjusts it for the starts that it has sent since.
+    fn differs_from(&self, now: &Self, counts_bad_news: bool) -> bool {
         let unreported = now.starts_seen - self.starts_seen;
         let room = |load: &Self, unreported| {
             let free = i64::from(load.free) - unreported as i64;
@@ -157,10 +166,18 @@ impl NodeLoad {
             load.heaviest.filter(|&(_, slots)| u64::from(slots) > unreported).map(|(job, _)| job)
         };
         let has_other_victim = match (victim(self, unreported), victim(now, 0)) {
-            (Some(before), Some(after)) => !before.resembles(&after),
-            (before, after) => before != after,
+            (Some(before), Some(after)) => {
+                !before.resembles(&after)
+                    && (counts_bad_news || before.sort_key() < after.sort_key())
+            }
+            (Some(_), None) => counts_bad_news,
+            // A leader that believes in a free slot would not use the victim anyway.
+            (None, after) => after.is_some() && (counts_bad_news || room(self, unreported).0 == 0),
         };
-        room(self, unreported) != room(now, 0)
+        let (believed, real) = (room(self, unreported), room(now, 0));
+        real.0 > believed.0
+            || real.1 > believed.1
+            || counts_bad_news && real != believed
             || u64::from(now.kept) > u64::from(self.kept).saturating_sub(unreported)
             || now.kept > 0 && now.declines_seen != self.declines_seen
             || now.spare == 0 && u64::from(self.spare) > unreported

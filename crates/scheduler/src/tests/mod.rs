@@ -410,6 +410,20 @@ fn a_load_is_reported_at_once_only_if_the_leader_could_not_have_worked_it_out() 
 }
 
 #[test]
+fn a_leader_that_asks_for_its_places_is_told_only_good_news_at_once() {
+    let free = NodeLoad { free: 1, ..NodeLoad::default() };
+    let [light, heavy] = [1, 100].map(|user| {
+        let rank = FairShareRank { user, user_load: 1_000 * user, ..FairShareRank::default() };
+        NodeLoad { heaviest: Some((rank, 1)), ..NodeLoad::default() }
+    });
+    assert!(heavy.needs_report_of(&free) && light.needs_report_of(&heavy));
+    assert!(!heavy.needs_report_of(&light));
+    let taken = NodeLoad { free: 0, ..free };
+    assert!(!free.needs_report_of(&taken));
+    assert!(NodeLoad { spare: 1, ..free }.needs_report_of(&taken));
+}
+
+#[test]
 fn thousands_of_jobs_that_fit_no_node_cost_a_round_little_and_hide_no_other() {
     let mut rig = Rig::new(&[4, 0], Policy::new());
     for number in 0..5_000_u32 {

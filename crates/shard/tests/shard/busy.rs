@@ -168,7 +168,8 @@ async fn run(slots: u32, is_warm: bool, sync_time: Duration) -> Figures {
         release_ratio: 1.0 + excess.div_duration_f64(release.longest_chain()),
         everyday_p99: everyday[everyday.len() * 99 / 100],
     };
-    println!("{figures:?}");
+    let packets: usize = nodes.iter().map(|it| it.uplink.packet_count()).sum();
+    println!("{figures:?}, {packets} packets from nodes");
     figures
 }
 

@@ -585,7 +585,7 @@ impl<'a> OpenSession<'a> {
         if self.requests.backlog_bytes() < MAX_BACKLOG_BYTES {
             self.unsent.extend(outbox.next_request());
         }
-        let is_due = |last: LoadReport| last.load.is_outdated_by(&load) && wants_load;
+        let is_due = |last: LoadReport| last.load.needs_report_of(&load) && wants_load;
         if !self.unsent.is_empty() || self.reported.is_none_or(is_due) {
             let report = self.next_report(load, outbox);
             self.unsent.extend(report.map(NodeRequest::Load));
