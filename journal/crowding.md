@@ -1,5 +1,7 @@
 # A task waits for a slot only until moving would have cost as much
 
+[Promised places](places.md) have since replaced the handing back of attempts, and the time limit on offers.
+
 **Problem.** On 6,000 nodes of one slot, one child of an everyday job waited 4.6 s while its six siblings started at once. On 20 nodes of six, a task queued for 27 s beside idle slots.
 
 **How it was traced.** The simulation's `waits` scenario runs up to three releases beside everyday jobs, on eight shards and 60 nodes of one slot, 30 of two or 12 of six, with no faults.

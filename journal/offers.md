@@ -1,5 +1,7 @@
 # Which shard gets a node's free slot
 
+[Promised places](places.md) have since replaced the handing back of attempts, and the time limit on offers.
+
 **Problem.** Every shard could place tasks on every node, and each node told every shard with a backlog of every free slot. So several filled it, and the node
 handed the extra attempts back. Ten releases on 250 nodes of six slots and four shards made 1.7 attempts for each task, where one shard makes 1.02.
 A race also knows nothing of fair shares, so equal users' releases ended far apart.

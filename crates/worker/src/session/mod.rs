@@ -293,8 +293,11 @@ impl<'a> OpenSession<'a> {
     }
 
     async fn renew_and_report(&mut self) -> Result<(), NetError> {
-        if self.take_turn()? == Turn::Renew {
-            let state = self.lock().await?;
+        let turn = self.take_turn()?;
+        let mut state = self.lock().await?;
+        // A silent leader is sent no renewals, and may keep its session for ever.
+        self.review_permit(&mut state);
+        if turn == Turn::Renew {
             self.report_with_renewal(state);
         }
         Ok(())
@@ -441,7 +444,6 @@ impl<'a> OpenSession<'a> {
         let is_sending_work = self.starts_seen > self.starts_at_renewal;
         self.starts_at_renewal = self.starts_seen;
         state.outbox(self.shard).is_sending_work = is_sending_work;
-        self.review_permit(&mut state);
         let load = state.load_for(self.shard, self.starts_seen);
         // The first load report makes the leader send work. So it must follow the failed checks on
         // the main connection, and is not sent on this one.

@@ -28,7 +28,7 @@ impl OpenSession<'_> {
             .extend([ControlRequest::Load(report), ControlRequest::Answers(answers)]);
     }
 
-    /// Call this with each renewal.
+    /// Call this whenever a renewal is due, whether or not one is sent.
     pub(super) fn review_permit(&self, state: &mut WorkerState) {
         if state.places.set_has_permit(self.shard, self.has_permit()) {
             state.load_changed();

@@ -212,6 +212,13 @@ impl Slots {
         }
     }
 
+    /// An attempt that was expected back soon no longer counts as load, until it requests a slot.
+    pub(crate) fn stop_expecting(&mut self, id: AttemptId) {
+        if self.fetching.contains(&id) {
+            self.set_status(id, SlotStatus::Away(AwayReason::Waiting));
+        }
+    }
+
     pub(crate) fn remove(&mut self, id: AttemptId) {
         self.release_slot(id, AwayReason::Waiting);
         let Some(job) = self.entries.remove(&id).and(self.jobs.get_mut(&id.task.job)) else {

@@ -300,10 +300,12 @@ impl WorkerState {
     }
 
     /// Promise 4: a guest runs only under a lease. An attempt whose guest has yet to start, or has ended, needs
-    /// none, and is kept until a leader says otherwise.
+    /// none, and is kept until a leader says otherwise. Meanwhile it keeps no other shard's task from a slot.
     pub(crate) fn end_for_want_of_lease(&mut self, id: AttemptId) {
         if self.attempts.get(&id).is_some_and(|record| record.has_guest) {
             self.end_attempt(id, Action::Release);
+        } else {
+            self.slots.stop_expecting(id);
         }
     }
 

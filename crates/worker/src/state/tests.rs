@@ -1,6 +1,7 @@
 //! What is true of one attempt is not taken to be true of another.
 
 use kiln_types::*;
+use tokio::time::Instant;
 
 use super::*;
 use crate::LeaseClock;
@@ -194,6 +195,66 @@ async fn a_node_renews_its_lease_and_obeys_stops_while_a_guest_has_the_lock() {
     attempt.stopped().await;
     _ = resume.send(());
     assert!(guest.join().unwrap().is_ok(), "the session waited for the guest");
+}
+
+struct PausedClock(Instant);
+
+impl LeaseClock for PausedClock {
+    fn now(&self) -> Duration {
+        self.0.elapsed()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_falls_silent_loses_its_places_while_its_session_lasts() {
+    use kiln_protocol::{
+        control::{ControlOrder, ControlRequest, ControlStream},
+        session::{Ask, Order, Place, SessionId, SessionStream},
+    };
+
+    let hub = kiln_net::testing::Hub::new();
+    let [node, leader] = ["node", "leader"].map(|it| hub.endpoint(it, kiln_net::Role::Node));
+    let mut router = kiln_net::Router::new();
+    router.on_stream::<SessionStream, _>(async |_, orders, mut requests| {
+        orders.send(&vec![Order::Welcome(SessionId { term: 1, number: 1 })]).unwrap();
+        while requests.recv().await.is_some() {}
+    });
+    router.on_stream::<ControlStream, _>(async |_, orders, mut requests| {
+        let sent = loop {
+            let Some(frame) = requests.recv().await else { return };
+            if let Some(&ControlRequest::Renew { sent, .. }) =
+                frame.iter().find(|it| matches!(it, ControlRequest::Renew { .. }))
+            {
+                break sent;
+            }
+        };
+        let (clock, held, rank) = Default::default();
+        let grant = ControlOrder::Grant { sent, clock, held, roster_size: 1, window_halvings: 0 };
+        let ask = Ask { task: JobId([0; 16]).root(), rank, cores: 1, place: Place::Free };
+        orders.send(&vec![grant, ControlOrder::Ask(ask)]).unwrap();
+        while requests.recv().await.is_some() {}
+    });
+    leader.serve(router);
+    let leaders = kiln_protocol::Leaders::new(node.network(), Vec::new(), 2);
+    let (identity, address) = (ShardIdentity { shard_count: 2, origin: 0 }, leader.address());
+    leaders.learn(ShardId(0), kiln_protocol::LeaderRef { identity, term: 1, address });
+    let clock = Box::new(PausedClock(Instant::now()));
+    let worker = crate::Worker::new(WorkerConfig { clock, ..config() }, leaders);
+    worker.start(Arc::new(NoGuests));
+
+    let free_for_other_shard = || worker.0.state.lock().load_for(ShardId(1), 0).free;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert_eq!(free_for_other_shard(), 3);
+    tokio::time::sleep(Duration::from_millis(2_500)).await;
+    assert_eq!(free_for_other_shard(), 4);
+}
+
+#[test]
+fn an_attempt_that_cannot_start_for_want_of_a_lease_leaves_its_slot_to_others() {
+    let mut state = state();
+    admit(&mut state, 1, 0);
+    state.housekeep(|_| true);
+    assert_eq!((state.attempts.len(), state.slots.free()), (1, 4));
 }
 
 #[test]
