@@ -58,6 +58,15 @@ There were three causes. The first two were traced in the model, and the third o
 2. **Many short suspensions added up to a move.** A task moved once its waits came to half of its computing, however soon it would have had its slot back. One of 20 s started again after 28 s, and its history showed that as a wait for a node.
 3. **[The next release then started them last](bugs/restarted-task-is-profiled-as-short.md),** because the restarted attempt had reported almost no computing.
 
+## On 6,000 nodes
+
+One busy run had asks, with the changes to leases, sessions and quotas, but neither the rule of good news nor what follows here. It made 1.011 attempts a task, where the old code made 1.35.
+The release took 47.8 s, where it had taken 63 to 85. All the longest tasks began within 3 s, and nine in ten of those over 15 s were suspended for at most 2.3 s. But one of 29 s was suspended for 14 s, and that decided the release's time.
+
+The likely cause is that an ask accepted a victim one step longer than the leader expected, and more after refusals. So a task that its hint calls urgent or critical now counts as far longer than any other, and no ask for an ordinary victim gets it.
+A task that has been refused once then accepts any ordinary victim, since everyday jobs on the release's own shard had waited 13 s for nodes, and each refusal waits in a late leader's queue.
+In the model those two changes left the release's time as it was, and took 1.043 and 1.045 attempts to 1.037. Neither was measured on many nodes.
+
 ## What went wrong
 
 - **A refusal could repeat without end.** The node counted the asking shard's own promises as victims, and the leader did not. So the report that came with a refusal led to the same ask, until a commit ended.

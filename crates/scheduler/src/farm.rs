@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kiln_protocol::session::{FairShareRank, NodeLoad, Place};
+use kiln_protocol::session::{FairShareRank, Length, NodeLoad, Place};
 use kiln_types::{NodeId, NodeInfo, NodeRef, TaskId};
 
 use crate::{
@@ -469,11 +469,16 @@ impl Farm {
             |id| waiting.refusals >= MANY_REFUSALS && !self.nodes[&id].has_promised_place();
         let victim = match free {
             Some(id) if !is_doubtful(id) => None,
-            Some(_) => self.preemptible(share_rank, |it| it.has_heavy_victim() && fits(it)),
+            Some(_) => self.preemptible(share_rank, |it| {
+                it.has_heavy_victim() && it.load.victim_length <= longest_ordinary() && fits(it)
+            }),
             None => self.preemptible(share_rank, fits),
         };
         match (victim, free) {
             (Some(id), _) => self.hold_victim(id, waiting),
+            // Each refusal costs a turn in this leader's queue, which a small job cannot afford often.
+            (None, Some(id)) if share_rank.is_small && waiting.refusals > 0 => self
+                .hold(id, Place::Victim { most_length: longest_ordinary(), may_be_modest: false }),
             (None, Some(id)) => self.hold(id, Place::Free),
             (None, None) => {
                 let id = self.best(waiting, &self.by_credit, |it| it.credit() > 0 && fits(it))?;
@@ -482,12 +487,13 @@ impl Farm {
         }
     }
 
-    /// The node's victim may have changed since it reported. The more often a task has been refused, the
-    /// longer a victim it accepts.
+    /// The node's victim may have changed since it reported. A task that has been refused before accepts any
+    /// that is not urgent.
     fn hold_victim(&mut self, id: NodeId, waiting: &WaitingTask) -> Option<Reservation> {
         self.last_preempted = id;
         let node = self.nodes.get(&id)?;
-        let most_length = node.load.victim_length.longer_by(1 + waiting.refusals / 2);
+        let least = if waiting.refusals > 0 { longest_ordinary() } else { Length::default() };
+        let most_length = node.load.victim_length.longer_by(1).max(least);
         self.hold(id, Place::Victim { most_length, may_be_modest: !node.has_heavy_victim() })
     }
 
@@ -573,6 +579,11 @@ impl Farm {
         self.by_free.change(kind, (free_before, tie_before, id), (node.free(), tie, id));
         self.by_credit.change(kind, (credit_before, tie_before, id), (node.credit(), tie, id));
     }
+}
+
+/// Only urgent attempts and parents count as longer than this.
+fn longest_ordinary() -> Length {
+    Length::of(Duration::MAX)
 }
 
 fn with_margin(rank: &FairShareRank) -> FairShareRank {

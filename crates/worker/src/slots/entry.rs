@@ -34,6 +34,8 @@ pub(super) struct SlotEntry {
     pub(super) forgiven_wait: Duration,
     /// The longest path from its start to its job's end, or zero if that is unknown.
     pub(super) expected: Duration,
+    /// How many steps longer it counts as a victim, because its job is likely to be waiting for it.
+    pub(super) urgency: u8,
     /// Whether it has ever held a slot and given it up.
     pub(super) has_held: bool,
     /// It carries on from an earlier attempt, and other tasks may be unable to end until it has run.

@@ -16,7 +16,7 @@ use std::{
 };
 
 use kiln_protocol::session::{FairShareRank, NodeLoad, RUN_LEASE};
-use kiln_types::{AttemptId, JobId, Phase, Phases};
+use kiln_types::{AttemptId, Hint, JobId, Phase, Phases};
 use tokio::time::Instant;
 
 pub(crate) use self::entry::AwayReason;
@@ -101,6 +101,7 @@ impl Slots {
             spent: Phases::default(),
             forgiven_wait: Duration::ZERO,
             expected: Duration::ZERO,
+            urgency: 0,
             has_held: false,
             resumes: false,
             was_promised_slot: false,
@@ -122,6 +123,13 @@ impl Slots {
     /// job, the attempt with the longest path runs first and is preempted last.
     pub(crate) fn set_expected_path(&mut self, id: AttemptId, expected: Duration) {
         self.entries.entry(id).and_modify(|entry| entry.expected = expected);
+    }
+
+    /// An attempt that may be on its job's critical path is a later victim than any that is not, however long.
+    /// So no leader that has expected an ordinary victim is given it.
+    pub(crate) fn set_urgency(&mut self, id: AttemptId, hint: &Hint) {
+        let urgency = 64 * (u8::from(hint.is_urgent()) + u8::from(hint.is_critical()));
+        self.entries.entry(id).and_modify(|entry| entry.urgency = urgency);
     }
 
     /// Marks the attempt as a restarted parent or an overdue task, which queues as a woken one does.

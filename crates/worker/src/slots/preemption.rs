@@ -138,7 +138,8 @@ impl Slots {
         let present = self.holders.keys().chain(&self.fetching).filter(|id| id.task.job == job);
         let lengths = present.map(|id| &self.entries[id]).map(|entry| match entry.is_parent {
             true => Length::MAX,
-            false => Length::of(entry.expected.max(entry.time_in(Phase::Computing))),
+            false => Length::of(entry.expected.max(entry.time_in(Phase::Computing)))
+                .longer_by(entry.urgency),
         });
         lengths.min().unwrap_or_default()
     }

@@ -215,6 +215,7 @@ impl WorkerState {
             self.slots.mark_promised(id);
         }
         self.slots.set_expected_path(id, start.hint.path.into());
+        self.slots.set_urgency(id, &start.hint);
         self.slots.set_depth(id, start.depth);
         self.slots.set_cores(id, kiln_command::cores_of(&start.spec) as usize);
         self.slots.set_is_parent(id, start.has_open_children);
