@@ -39,8 +39,8 @@ The load was `release --profile thousand --nodes 200 --slots 6 --shards 8 --task
 
 | Cause | Now |
 |---|---|
-| Every late grant sent probes to the leader. | The relay answers, from one ping for all its nodes. In a test, 200 nodes that ask for 10 s cost the replica at most 5,200 bytes. |
-| When no probe was answered in 2 s, or the leader had called, every node dialled it. | A relay that hears anything from the leader says that it is in reach, after 1.5 s. No node dials while a live relay is still waiting. |
+| Every late grant sent probes to the leader. | The relay answers, from one ping for all its nodes. In a test, 200 nodes that ask for 10 s cost the replica at most 5,200 bytes, against 464,000 before. |
+| When no probe was answered in 2 s, or the leader had called, every node dialled it. | A relay that hears anything from the leader says that it is in reach, after 1.5 s. No node dials while a live relay is still waiting. In a test, none of 20 nodes does, where all did. |
 | A late grant also probed the trunk for data, which needed a new connection to the standby. | Only the urgent way is checked, and the other follows it. |
 | A silent trunk was closed if a new handshake worked. But handshakes have a thread of their own, so one always did, and each closing took eight sessions with it. | The new connection must also answer a ping. In 30 s of silence that is at most five handshakes. |
 | A circuit that took 5 s to open was opened again, at the back of the queue. | The node waits while its relay says that the leader is in reach. |
