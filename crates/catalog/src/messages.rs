@@ -541,7 +541,9 @@ pub struct LiveNodes {
 impl LiveNodes {
     /// The keepers among the nodes that are up.
     pub fn of<'a>(up: impl IntoIterator<Item = &'a NodeInfo>) -> Self {
-        Self::readable(up.into_iter().filter(|it| it.keeps_copies()))
+        let keepers = Vec::from_iter(up.into_iter().filter(|it| it.keeps_copies()));
+        let split = kiln_types::SplitMachines::of(keepers.iter().map(|&it| it.into()));
+        Self::new(keepers, &split)
     }
 
     /// All of them, since one that no longer keeps copies still serves those that it has.

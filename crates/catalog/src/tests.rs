@@ -368,6 +368,18 @@ fn a_rescue_that_comes_between_a_scan_and_the_next_condemnation_is_seen_by_one_s
 }
 
 #[test]
+fn a_machine_that_names_two_racks_is_not_a_second_rack_for_repair() {
+    let racked =
+        |name, machine, rack: &str| NodeInfo { rack: Some(rack.into()), ..node(name, machine, 1) };
+    let [x, m1, m2, z] = [("x", "x", "a"), ("m1", "m", "a"), ("m2", "m", "b"), ("z", "z", "b")]
+        .map(|(name, machine, rack)| racked(name, machine, rack));
+    let mut catalog = Catalog::default();
+    vouch(&mut catalog, &[&x, &m2]);
+    assert!(is_short(&catalog, &[&x, &m1, &m2, &z]));
+    assert!(!is_short(&catalog, &[&x, &m2, &z]));
+}
+
+#[test]
 fn another_s_word_lists_a_copy_but_neither_makes_it_count_nor_prunes_the_pack() {
     let (mut catalog, a, b) = (Catalog::default(), node("a", "x", 1), node("b", "y", 1));
     vouch(&mut catalog, &[&a]);

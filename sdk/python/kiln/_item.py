@@ -130,7 +130,6 @@ def call(name: str, root: str, index: int, plain: Any) -> Outcome:
         OutPath.top, OutPath.inputs = out, f"{root}{INPUTS}/"
         OutPath.wanted = {str(up) for it in mounted if it.name for up in PosixPath(it.name).parents} - {"."}
         bound.arguments[function.out] = OutPath(out)
-    states = _values.class_states()
     result = function.function(*bound.args, **bound.kwargs)
     made = OutPath.made if function.out else None
     if function.gives_out:
@@ -140,7 +139,7 @@ def call(name: str, root: str, index: int, plain: Any) -> Outcome:
                 "add a type hint such as `-> tuple[int, kiln.Tree]`, and return `kiln.Tree.from_path(out)` too"
             )
         return None, None, 0, made
-    value, ids, _ = _wire.encode(_values.send_result(function.place("return"), result, function.hint("return"), states))
+    value, ids, _ = _wire.encode(_values.send(function.place("return"), result, function.hint("return")))
     for number, id in enumerate(ids):
         Object._held(id).download(f"{root}{ITEM}/{number}")
     return None, value, len(ids), made

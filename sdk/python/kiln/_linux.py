@@ -49,7 +49,9 @@ def attribute_of_sys(name: str) -> int:
     """The standard library passes `sys.maxsize` to C, so only the user's code is told Linux's."""
     if name != "maxsize":
         raise AttributeError(f"module 'sys' has no attribute {name!r}", name=name, obj=sys)
-    return 2**63 - 1 if _project.path_of(sys._getframe(1).f_code.co_filename) else 2**31 - 1
+    code = sys._getframe(1).f_code
+    # That method must agree with the hash of a frozenset.
+    return 2**63 - 1 if code.co_qualname == "Set._hash" or _project.path_of(code.co_filename) else 2**31 - 1
 
 
 def install() -> None:

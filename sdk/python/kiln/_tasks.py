@@ -115,9 +115,8 @@ class Function(Generic[T]):
         bound = self.signature.bind_partial()
         for name, it in plain if is_named else zip(names, plain, strict=False):
             bound.arguments[name] = _values.receive(self.place(name), it, self.hint_for_caller(name))
-        states = _values.class_states()
         result = await self.start(bound)
-        return _wire.encode(_values.send_result(self.place("return"), result, self.hint_for_caller("return"), states))
+        return _wire.encode(_values.send(self.place("return"), result, self.hint_for_caller("return")))
 
 
 class TaskFunction(Function[T], Generic[P, T]):

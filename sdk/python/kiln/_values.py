@@ -37,9 +37,8 @@ ALLOWED = (
 CLASS_STATE = "$class"
 
 hints_of = functools.cache(typing.get_type_hints)
-ClassStates = dict[type, dict[str, object]]
 # The attributes of each of the user's dataclasses once its file had been imported.
-imported_classes: ClassStates = {}
+imported_classes: dict[type, dict[str, object]] = {}
 
 
 class Misfit(TypeError):
@@ -75,11 +74,6 @@ class FlatInstance(Map):
 def send_argument(place: str, value: Any, hint: Any) -> Any:
     """The same as `send`, with the class attributes that this task has set."""
     return with_place(place, checked, value, lambda it: with_class_state(flatten(it)), hint)
-
-
-def send_result(place: str, value: Any, hint: Any, at_start: ClassStates) -> Any:
-    """The same, with only those that have been set since the task had its arguments."""
-    return with_place(place, checked, value, lambda it: with_class_state(flatten(it), at_start), hint)
 
 
 def send(place: str, value: Any, hint: Any) -> Any:
@@ -142,22 +136,18 @@ def class_state(kind: type) -> dict[str, object]:
     return state
 
 
-def class_states() -> ClassStates:
-    return {it: class_state(it) for it in imported_classes}
-
-
-def with_class_state(plain: Any, states: ClassStates = imported_classes) -> Any:
-    """Adds to each dataclass's instance the class attributes that are no longer as in `states`."""
+def with_class_state(plain: Any) -> Any:
+    """Adds to each dataclass's instance the class attributes that are no longer as they were imported."""
     if not (isinstance(plain, list | tuple) and (imported_classes or not _project.is_in_task)):
         return plain
-    rebuilt: Any = type(plain)(with_class_state(it, states) for it in plain)
+    rebuilt: Any = type(plain)(with_class_state(it) for it in plain)
     if isinstance(plain, FlatInstance) and not (plain.kind in imported_classes or _project.is_in_task):
         # The client defined it after its last task, so any simple attribute may have been set since.
         fields, state = dict(plain), class_state(plain.kind).items()
         kept = (it for it in state if it[0] in fields or type(getattr(plain.kind, it[0], ...)) not in SCALARS)
         imported_classes[plain.kind] = dict(kept)
     if isinstance(plain, FlatInstance) and plain.kind in imported_classes:
-        former = states.get(plain.kind, imported_classes[plain.kind])
+        former = imported_classes[plain.kind]
         changed = Map(
             (name, send(f"the class attribute `{name}`", getattr(plain.kind, name), Any))
             for name, it in class_state(plain.kind).items()

@@ -50,8 +50,8 @@ impl Safekeeping {
     /// Call this before any step starts here.
     pub fn start(&mut self, project: &Project, id: EdgeId) -> Result<()> {
         let Some((sent_ns, back_at)) = self.late.remove(&id) else { return Ok(()) };
-        // One search serves all the steps that had come back by then.
-        self.search.take_if(|it| it.0 < back_at);
+        // One search serves the steps that start together.
+        self.search.take_if(|it| it.0 < back_at || it.0.elapsed() >= LATE_AFTER);
         let since_ns = self.late.values().map(|it| it.0).fold(sent_ns, i64::min);
         let found =
             &self.search.get_or_insert_with(|| (Instant::now(), arrivals(project, since_ns))).1;
@@ -62,7 +62,10 @@ impl Safekeeping {
         }
         let mut builder = tempfile::Builder::new();
         builder.prefix("kiln-saved-").permissions(fs::Permissions::from_mode(0o700));
-        let folder = builder.tempdir_in(&project.folder).at(&project.folder)?;
+        // In the project, a step that searches it would find the copies.
+        let home = kiln_client::state_dir().unwrap_or_else(std::env::temp_dir).join("edits");
+        let folder = fs::create_dir_all(&home).and_then(|()| builder.tempdir_in(&home));
+        let folder = folder.at(&home)?;
         for (place, _) in &files {
             let to = copy_of(&folder, place);
             let made = to.parent().map_or(Ok(()), fs::create_dir_all);

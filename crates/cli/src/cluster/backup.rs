@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use super::{
     bootstrap,
     folder::ClusterFolder,
-    lost_names::{KeepCredentials, LostNames},
+    lost_names::{KeepCredentials, LostNames, Plan},
     up,
 };
 use crate::{
@@ -154,7 +154,7 @@ async fn start_shards(
         ensure_spares_all()?;
         // A cluster that was planned afresh has no credentials from before.
         if file.bootstrapped || folder.awaits_restore() || is_same_authority {
-            lost.end_credentials(&known, Some(&running))?;
+            lost.end_credentials(&known, Some(Plan { file: &file, replicas: &running }))?;
         }
         ensure!(lost.exchange(&network, planned, &known).await? == planned.len(), NODE_IS_SILENT);
         lost.tell(&network, others, &known).await.map(drop)

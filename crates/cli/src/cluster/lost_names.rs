@@ -40,6 +40,14 @@ pub struct LostNames<'a> {
     keep: KeepCredentials,
 }
 
+/// The cluster that a restore starts.
+#[derive(Clone, Copy)]
+pub struct Plan<'a> {
+    pub file: &'a ClusterFile,
+    /// The credentials that its first replicas run with. The other nodes may still be down.
+    pub replicas: &'a [Identity],
+}
+
 fn revocation((subject, generation): (Principal, u32)) -> Enrolment {
     Enrolment { subject, generation, role: None }
 }
@@ -109,8 +117,8 @@ impl<'a> LostNames<'a> {
         Ok(lists.len())
     }
 
-    /// Ends every person's credential. Given the `planned` nodes of a restore, it ends every other node's too.
-    pub fn end_credentials(&self, known: &Names, planned: Option<&[Identity]>) -> Result<()> {
+    /// Ends every person's credential. Given the `plan` of a restore, it ends every other node's too.
+    pub fn end_credentials(&self, known: &Names, plan: Option<Plan>) -> Result<()> {
         if self.keep.keep_credentials {
             return Ok(());
         }
@@ -123,7 +131,7 @@ impl<'a> LostNames<'a> {
         let latest = names.iter().map(|it| it.generation).max().unwrap_or(0);
         let generation = fresh_generation().max(latest.saturating_add(1));
         self.issue_own_again(&names, generation)?;
-        let nodes = planned.map(|it| self.endings_of_nodes(&names, it, generation));
+        let nodes = plan.map(|it| self.endings_of_nodes(&names, it, generation));
         let all = nodes.into_iter().flatten().chain([(Principal::everyone(), generation)]);
         self.changes.add(self.authority, all.map(revocation))?;
         note(
@@ -133,21 +141,18 @@ impl<'a> LostNames<'a> {
         Ok(())
     }
 
-    /// The entries that end every node's credential from before `now`, but for those of `planned`.
-    fn endings_of_nodes(
-        &self,
-        names: &Names,
-        planned: &[Identity],
-        now: u32,
-    ) -> Vec<(Principal, u32)> {
+    /// The entries that end every node's credential from before `now`, but for those of `plan`.
+    fn endings_of_nodes(&self, names: &Names, plan: Plan, now: u32) -> Vec<(Principal, u32)> {
         // The nodes of a plan that replaces another are later than all of that one's, and need no exemption.
-        let replacing =
-            planned.iter().map(|it| it.generation).min().filter(|_| self.folder.awaits_restore());
-        let first = replacing.unwrap_or(now).max(names.generation(&Principal::every_node()));
-        let spared = planned.iter().filter(|it| it.generation < first);
-        let spared = spared.map(|it| (Principal::spared(&it.holder.name), first));
+        let planned = plan.replicas.iter().map(|it| it.generation).min().unwrap_or(0);
+        let replaces = self.folder.awaits_restore() && !plan.file.bootstrapped;
+        let first = if replaces { planned } else { now };
+        let first = first.max(names.generation(&Principal::every_node()));
+        let spared = plan.file.nodes.iter().filter(|_| planned < first);
+        let spared = spared.map(|it| (Principal::spared(&it.name), first));
         // The registry forgets that these are enrolled only if they are revoked by name.
-        let own = BTreeSet::from_iter(planned.iter().map(|it| Principal::from(&it.holder)));
+        let own =
+            BTreeSet::from_iter(plan.file.nodes.iter().map(|it| Principal::Node(it.name.clone())));
         let others = names.iter().filter(|it| it.role.is_some()).map(|it| it.subject);
         let others = others.filter(|it| matches!(it, Principal::Node(_)) && !own.contains(it));
         spared.chain(others.map(|it| (it, now))).chain([(Principal::every_node(), first)]).collect()

@@ -109,6 +109,18 @@ fn a_restore_keeps_out_the_people_and_nodes_of_whom_nothing_that_is_left_has_hea
 }
 
 #[test]
+fn a_restore_keeps_the_planned_nodes_that_have_no_replica() {
+    let cluster = Cluster::start_with("--nodes 4 --slots 1 --transient 1");
+    let operator = User::operator(&cluster);
+    run(&operator, &["backup -o backup"]);
+    empty(&cluster);
+    run(&operator, &["restore backup", "down", "up"]);
+    let status = cluster.kiln(&["status"]).ok();
+    let nodes = status["nodes"].as_array().unwrap();
+    assert_eq!(nodes.iter().filter(|it| it["up"] == true).count(), 4, "{status}");
+}
+
+#[test]
 fn a_forced_recovery_keeps_out_a_person_who_was_revoked_from_a_copy_of_the_folder() {
     let cluster = Cluster::start();
     let (operator, copy) = (User::operator(&cluster), copy_of_folder(&cluster));

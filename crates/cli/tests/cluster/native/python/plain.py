@@ -44,11 +44,6 @@ def graded(quality: str) -> Texture:
     return Texture("stone")
 
 
-@kiln.task
-async def graded_async(quality: str) -> Texture:
-    return graded.function(quality)
-
-
 @kiln.task(image="plain")
 def rewrite(text: kiln.File, tree: kiln.Tree) -> bytes:
     Path(text.path).write_text("changed")
@@ -64,8 +59,8 @@ async def arguments() -> None:
     assert await rewrite(file("a", b"given"), kiln.Tree.from_paths({"a": file("a")})) == b"given"
     Texture.quality = "high"
     assert await describe(Texture("stone")) == "high linux 1.5 2.2"
-    for child, quality in (graded, "native"), (graded_async, "async"):
-        assert (await child(quality)).quality == quality
+    await graded("the child's")
+    assert Texture.quality == "high"
 
 
 @kiln.task(image="plain")

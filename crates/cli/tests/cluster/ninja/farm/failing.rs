@@ -64,6 +64,7 @@ fn what_a_late_step_deletes_is_saved_if_it_was_moved_there_and_no_try_could_show
     let copy = |name| format!("{}{}", saved.expect(&said), site.path(name));
     assert_eq!(std::fs::read_to_string(copy("site/drafts/thesis")).unwrap(), "my only copy");
     assert!(!std::fs::exists(copy("src/new.c")).unwrap());
+    assert!(saved.is_some_and(|it| it.contains("kiln/edits/")), "a step could find them: {said}");
 }
 
 #[test]

@@ -1,0 +1,9 @@
+# A step that fell back found the copies that Kiln had saved for it
+
+**Found by** independent testing of `kiln ninja`. Saving those copies had caused it. A step that searched the project built with a file twice, and exited 0.
+
+**Cause.** The copies were in the build folder, under their own names. The same testing lost a file that was saved while a third step waited for a core, since one search served every step that had come back before it.
+
+**Fix.** The copies go to the user's state folder, and a search serves only the steps that start within 100 ms of it. So each late step may now cost a walk of the project.
+
+**Test:** `what_a_late_step_deletes_is_saved_if_it_was_moved_there`. The stale search has only the tester's script. A moved folder that is then touched is [still missed](../../docs/known-issues.md#lost-data).

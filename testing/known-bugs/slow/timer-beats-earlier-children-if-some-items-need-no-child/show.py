@@ -1,0 +1,158 @@
+#!/usr/bin/env python3
+"""See README.md. Run it in a PID namespace of its own.
+
+Usage: show.py KILN [--control]
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+KILN, CONTROL = os.path.abspath(sys.argv[1]), "--control" in sys.argv[2:]
+TMP = Path(tempfile.mkdtemp(prefix="kiln-show-")).resolve()
+HERE = TMP / "project"
+ENV = {
+    name: it
+    for name, it in os.environ.items()
+    if not name.startswith(("KILN_", "PYTHON"))
+}
+ENV |= {
+    "KILN_CLUSTER": f"{TMP}/cluster",
+    "KILN_WEB": "off",
+    "XDG_STATE_HOME": f"{TMP}/state",
+    "XDG_CACHE_HOME": f"{TMP}/cache",
+}
+ENV |= {"PATH": f"{TMP}/bin:{os.environ['PATH']}", "PYTHONDONTWRITEBYTECODE": "1"}
+
+
+class Inconclusive(Exception):
+    pass
+
+
+def write(files):
+    for name, text in files.items():
+        (HERE / name).parent.mkdir(parents=True, exist_ok=True)
+        (HERE / name).write_text(text)
+
+
+def run(*words, check=True):
+    done = subprocess.run(
+        [*map(str, words)],
+        cwd=HERE,
+        env=ENV,
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        timeout=150,
+    )
+    if check and done.returncode:
+        raise Inconclusive(
+            f"{words[:4]} failed: {(done.stdout + done.stderr)[-500:]!r}"
+        )
+    return done
+
+
+def set_up(native):
+    for folder in (HERE, TMP / "bin", TMP / "cache/kiln"):
+        folder.mkdir(parents=True)
+    (TMP / "bin/kiln").symlink_to(KILN)
+    # Borrow the interpreter that is built already. Images and indexes are this run's own.
+    for it in Path(
+        os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "kiln"
+    ).glob("*"):
+        if it.name not in ("python-images", "indexes"):
+            (TMP / "cache/kiln" / it.name).symlink_to(it)
+    run(
+        KILN,
+        "cluster",
+        "up",
+        "--nodes",
+        1,
+        "--slots",
+        3,
+        "--memory",
+        "17GiB",
+        "--disk-budget",
+        "8GiB",
+        *["--native"] * native,
+    )
+    if native:
+        run(sys.executable, "-m", "venv", "--without-pip", ".venv")
+        write({"pyproject.toml": '[tool.kiln.images.art]\nvenv = ".venv"\n'})
+
+
+def build_guest():
+    """GUEST_WASM may name one that is built already."""
+    if built := os.environ.get("GUEST_WASM"):
+        return built
+    env = {**os.environ, "KILN_WEB": "off"}
+    subprocess.run(
+        [KILN, "new", TMP / "guest"], check=True, capture_output=True, env=env
+    )
+    (TMP / "guest/src/lib.rs").write_text(GUEST)
+    if subprocess.run(
+        [KILN, "build", TMP / "guest", "-o", TMP / "guest.wasm"],
+        capture_output=True,
+        env=env,
+    ).returncode:
+        raise Inconclusive("the guest did not build")
+    return TMP / "guest.wasm"
+
+
+GUEST = r"""
+use futures::{StreamExt, future::{Either, select}, stream::FuturesOrdered};
+use kiln::time;
+use std::time::Duration;
+#[kiln::task(caps(clock))]
+async fn cook(ms: u64, id: u64) -> u64 { time::timer(Duration::from_millis(ms)).await; id }
+/// With "skip", only each fifth item needs a child. All end within about 1 s, and the deadline is 4 s.
+#[kiln::task(caps(spawn, clock))]
+async fn collect(mode: String) -> (u64, u64) {
+    let (mut deadline, skips) = (time::timer(Duration::from_secs(4)), mode == "skip");
+    let mut results = FuturesOrdered::from_iter((0..16).map(|id| async move {
+        if skips && id % 5 != 0 { return id }
+        kiln::spawn(cook(if id == 0 { 1000 } else { 1 }, id)).await.unwrap()
+    }));
+    let (mut count, mut first_ms) = (0, 0);
+    while let Either::Right((Some(_), _)) = select(&mut deadline, results.next()).await {
+        count += 1;
+        if count == 1 { first_ms = time::monotonic().as_millis() as u64; time::sleep(Duration::from_secs(5)) }
+    }
+    (count, first_ms)
+}
+"""
+
+
+def main():
+    set_up(native=False)
+    guest = build_guest()
+    run(KILN, "run", guest, "cook", 1, 1)
+    count, first_ms = __import__("json").loads(
+        run(
+            KILN, "--json", "run", guest, "collect", "ordered" if CONTROL else "skip"
+        ).stdout
+    )["result"]
+    if not 0 < first_ms < 2500:
+        raise Inconclusive(f"the first result took {first_ms} ms")
+    return (
+        (0, "HELD: all 16 came")
+        if count == 16
+        else (
+            1,
+            f"BUG: the children ended by about {first_ms} ms, yet the 4 s deadline came after {count} of 16 items",
+        )
+    )
+
+
+try:
+    code, line = main()
+except (Inconclusive, subprocess.TimeoutExpired, OSError) as error:
+    code, line = 2, f"INCONCLUSIVE: {error}"
+finally:
+    subprocess.run([KILN, "cluster", "down"], env=ENV, capture_output=True)
+    shutil.rmtree(TMP, ignore_errors=True)
+print(line)
+sys.exit(code)
