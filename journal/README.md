@@ -53,6 +53,14 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [a-disk-of-any-age](a-disk-of-any-age.md) | A disk of any age |
 | [led-time](led-time.md) | Leaving outages out of deadlines |
 | [one-rule-for-durability](one-rule-for-durability.md) | One rule says what is durable |
+| [busy-farm](busy-farm.md) | A busy farm |
+| [commit-gap](commit-gap.md) | A busy shard's long tasks share their commits |
+| [cost-of-a-busy-task](cost-of-a-busy-task.md) | What a task costs on a busy farm, and what was removed |
+| [lasting-sessions](lasting-sessions.md) | Sessions that outlast a late leader and a relay |
+| [late-leaders](late-leaders.md) | A late leader keeps its leases |
+| [leaders-by-trial](leaders-by-trial.md) | One trial for leaders, and matching shards to machines |
+| [places](places.md) | A leader assigns a task only to a place that its node has promised |
+| [shard-0-off-the-path](shard-0-off-the-path.md) | Keeping shard 0 off other shards' tasks' paths |
 
 | Data | |
 |---|---|
@@ -451,6 +459,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [file-saved-during-a-local-step](bugs/file-saved-during-a-local-step.md) | A file that was saved during a local step was never noticed |
 | [finished-change-after-cut-off-undo-loses-jobs](bugs/finished-change-after-cut-off-undo-loses-jobs.md) | A new leader finished a change that a cut-off leader had undone, and one old disk then lost jobs |
 | [finished-child-runs-again-after-a-clients-cancel](bugs/finished-child-runs-again-after-a-clients-cancel.md) | A finished child that had seen only a client's cancel ran again |
+| [finished-task-is-given-up-with-its-lease](bugs/finished-task-is-given-up-with-its-lease.md) | A finished task ran again if its shard was away for eight seconds |
 | [firewalled-nodes-quarantine-the-healthy](bugs/firewalled-nodes-quarantine-the-healthy.md) | Two nodes that only the leader could dial put every healthy node in quarantine |
 | [first-backup-drops-what-a-forcing-lost](bugs/first-backup-drops-what-a-forcing-lost.md) | The first backup after an upgrade deleted a pin that a forced recovery had lost |
 | [first-build-after-ninja-reruns-a-git-step](bugs/first-build-after-ninja-reruns-a-git-step.md) | The first build after Ninja ran `git reset` again |
@@ -507,6 +516,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [header-with-a-caret-is-an-unknown-target](bugs/header-with-a-caret-is-an-unknown-target.md) | `a.h^` was an unknown target |
 | [host-name-with-ipv6-never-starts](bugs/host-name-with-ipv6-never-starts.md) | A farm that was planned with host names never started, if they also had IPv6 addresses |
 | [hung-disk-is-never-quarantined](bugs/hung-disk-is-never-quarantined.md) | A node whose disk hung was never quarantined, and its tasks hung with it |
+| [hung-or-slow-leader-is-not-replaced](bugs/hung-or-slow-leader-is-not-replaced.md) | A leader that hung, was often paused or had a slow disk was not replaced |
 | [image-build-compiles-the-images-old-header](bugs/image-build-compiles-the-images-old-header.md) | `--image` compiled the image's old copy of a header |
 | [image-build-does-not-send-the-projects-sources](bugs/image-build-does-not-send-the-projects-sources.md) | Under `--image`, a deep build folder lost the project's sources |
 | [image-build-uses-your-own-compiler](bugs/image-build-uses-your-own-compiler.md) | Under `--image`, a compile used this machine's compiler |
@@ -596,11 +606,16 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [late-drain-undoes-undrain](bugs/late-drain-undoes-undrain.md) | A late copy of a drain or an undrain could undo a later one |
 | [late-helper-ends-a-renewed-lease](bugs/late-helper-ends-a-renewed-lease.md) | A helper that was held up ended a lease that had been renewed |
 | [late-keyed-submit-starts-a-second-job](bugs/late-keyed-submit-starts-a-second-job.md) | A late copy of a submit with a key started a second job, once the first had been deleted |
+| [late-leader-loses-its-leases](bugs/late-leader-loses-its-leases.md) | A late leader lost its nodes' leases |
 | [late-report-names-deleted-pack](bugs/late-report-names-deleted-pack.md) | A late report gave a name to a pack that had been deleted |
 | [late-shared-task-beats-its-timeout](bugs/late-shared-task-beats-its-timeout.md) | Races over clones of one task went to the later end |
+| [late-step-deletes-what-no-try-showed](bugs/late-step-deletes-what-no-try-showed.md) | A step that fell back deleted what had been moved into its way |
+| [late-step-finds-the-saved-copies](bugs/late-step-finds-the-saved-copies.md) | A step that fell back found the copies that Kiln had saved for it |
 | [later-chmod-passes-for-an-edit](bugs/later-chmod-passes-for-an-edit.md) | A recheck took a later step's work for an edit *(partly)* |
+| [leader-cut-from-workers-hangs-jobs-only-with-relays](bugs/leader-cut-from-workers-hangs-jobs-only-with-relays.md) | With relays, a leader that was cut off from its workers hung its shard's jobs |
 | [leader-that-loses-large-packets-stops-its-shard](bugs/leader-that-loses-large-packets-stops-its-shard.md) | A leader whose link loses only full-sized packets, as with a wrong MTU, is never replaced |
 | [leader-that-takes-no-new-connections-locks-users-out](bugs/leader-that-takes-no-new-connections-locks-users-out.md) | A leader whose port takes no new connections goes on leading, and users' commands fail |
+| [leaders-stay-on-one-machine](bugs/leaders-stay-on-one-machine.md) | One machine led two shards for good, while another led none |
 | [ledger-equal-siblings-shift](bugs/ledger-equal-siblings-shift.md) | A restarted parent was reattached to the wrong ones of several equal children |
 | [ledger-key-refused-after-a-day](bugs/ledger-key-refused-after-a-day.md) | After a day, repeating a submit with its key was refused, although the job was still kept |
 | [ledger-recomputation-behind-readers](bugs/ledger-recomputation-behind-readers.md) | A lost result was not computed again while its readers filled the slots |
@@ -640,6 +655,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [local-step-runs-before-its-depfile-input](bugs/local-step-runs-before-its-depfile-input.md) | A local step ran before its depfile's input was made |
 | [logs-of-a-running-task-stop-short](bugs/logs-of-a-running-task-stop-short.md) | `kiln logs` printed only the start of a running task's log, and exited 0 |
 | [lone-suspect-closes-its-node](bugs/lone-suspect-closes-its-node.md) | A lone suspect closes its node while its shard has no leader, and one that joined first never failed (*partly*) |
+| [long-fork-goes-unnoticed](bugs/long-fork-goes-unnoticed.md) | A long fork went unnoticed |
 | [lost-fourth-replica-on-a-bad-disk-is-never-given-up](bugs/lost-fourth-replica-on-a-bad-disk-is-never-given-up.md) | A fourth replica that was lost on a disk that could not be written was never given up |
 | [lost-part-of-a-reused-result-fails-the-job](bugs/lost-part-of-a-reused-result-fails-the-job.md) | A job fails if a part of a reused result is lost |
 | [lost-result-is-called-unknown](bugs/lost-result-is-called-unknown.md) | A lost result is said never to have existed |
@@ -673,6 +689,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [new-local-wheel-leaves-a-stale-image](bugs/new-local-wheel-leaves-a-stale-image.md) | A new local wheel left a stale image |
 | [new-replica-votes-with-the-old-twin](bugs/new-replica-votes-with-the-old-twin.md) | A new replica knew no claims, led with an old twin of a moved node, and joined jobs were lost |
 | [new-result-cannot-be-pinned-after-abandon](bugs/new-result-cannot-be-pinned-after-abandon.md) | After `--abandon-data`, a newly joined result cannot be read or pinned |
+| [new-users-writes-wait-for-shard-0](bugs/new-users-writes-wait-for-shard-0.md) | A new user's first write on each node waited for shard 0 |
 | [ninja-111-step-that-touches-its-input-runs-for-ever](bugs/ninja-111-step-that-touches-its-input-runs-for-ever.md) | Beside Ninja 1.11, a step that touched its input ran for ever |
 | [ninja-and-page-count-reuse-differently](bugs/ninja-and-page-count-reuse-differently.md) | `kiln ninja` and the page gave different counts of what one job reused |
 | [ninja-backed-up-folder-loses-its-key](bugs/ninja-backed-up-folder-loses-its-key.md) | A step that moved a folder aside destroyed the key in it |
@@ -709,6 +726,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [no-argument-picks-a-job-by-the-clock](bugs/no-argument-picks-a-job-by-the-clock.md) | With no argument, `kiln tasks` showed an older job |
 | [node-cut-from-a-leader-gets-no-work](bugs/node-cut-from-a-leader-gets-no-work.md) | A shard's jobs wait for a node that is cut from that shard's leader |
 | [node-folder-is-not-synced](bugs/node-folder-is-not-synced.md) | A new node's folder can vanish in a power cut, with copies that had counted |
+| [node-hangs-up-on-a-late-leader](bugs/node-hangs-up-on-a-late-leader.md) | Nodes hung up on a leader that was only late |
 | [node-never-finds-farm-although-dns-contacts-moved](bugs/node-never-finds-farm-although-dns-contacts-moved.md) | A node that missed the replacement of the first machines never found the farm again |
 | [node-stores-private-files-readable-by-all](bugs/node-stores-private-files-readable-by-all.md) | Any account on a node's machine could read the files that it stored |
 | [node-that-loses-large-packets-keeps-its-task](bugs/node-that-loses-large-packets-keeps-its-task.md) | A node whose link to a leader lost only large packets kept its task for ever |
@@ -733,6 +751,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [one-full-disk-stops-expiry](bugs/one-full-disk-stops-expiry.md) | On three machines, one full disk kept every finished job in the ledger |
 | [one-full-node-stops-a-restore](bugs/one-full-node-stops-a-restore.md) | One full node stopped a restore, which blamed the quorum |
 | [one-machine-confirms-alone](bugs/one-machine-confirms-alone.md) | A farm that was down to one machine confirmed new data on that machine alone (*partly*) |
+| [one-machine-passes-for-two-racks](bugs/one-machine-passes-for-two-racks.md) | One machine passed for two racks |
 | [one-shared-name-makes-a-set-depend-on-all-its-trees](bugs/one-shared-name-makes-a-set-depend-on-all-its-trees.md) | If two keys of a set differ only in their trees, a cached task that passes it on depends on every key's tree |
 | [one-unopenable-file-stops-a-restore](bugs/one-unopenable-file-stops-a-restore.md) | One file that could not be opened stopped a whole restore |
 | [one-unwritable-ledger-stops-a-restarted-shard](bugs/one-unwritable-ledger-stops-a-restarted-shard.md) | One read-only log stops a shard of three that restarts |
@@ -803,15 +822,24 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [protected-folder-comes-back-writable](bugs/protected-folder-comes-back-writable.md) | A write-protected folder came back writable |
 | [puts-fill-the-disk-and-stop-the-ledger](bugs/puts-fill-the-disk-and-stop-the-ledger.md) | Uploads fill the disk and stop the ledger |
 | [python-arguments-arrived-changed](bugs/python-arguments-arrived-changed.md) | Python's arguments arrived changed, and `glob` left out links |
+| [python-async-hashes-and-dates](bugs/python-async-hashes-and-dates.md) | An async Python task's hashes and dates were not Linux's |
 | [python-async-task-was-not-linux](bugs/python-async-task-was-not-linux.md) | An async Python task lost file modes, 64-bit sizes and a skipped import's settings |
+| [python-class-attributes-stayed-behind](bugs/python-class-attributes-stayed-behind.md) | A class attribute that a Python client or a child set stayed behind |
 | [python-imports-ignored-sys-path](bugs/python-imports-ignored-sys-path.md) | Python tasks imported the wrong module, and could not start another Python |
 | [python-items-saw-each-other](bugs/python-items-saw-each-other.md) | The items of a Python batch saw each other |
+| [python-items-shared-system-v-memory](bugs/python-items-shared-system-v-memory.md) | The items of a Python batch shared System V memory |
 | [python-job-found-by-name-becomes-the-next-job](bugs/python-job-found-by-name-becomes-the-next-job.md) | A Python job found by name became the next job |
 | [python-job-with-public-false-is-public](bugs/python-job-with-public-false-is-public.md) | A Python job with `public=False` was public |
+| [python-libraries-missed-the-users-settings](bugs/python-libraries-missed-the-users-settings.md) | A library's look at a variable or a system file went unnoticed |
+| [python-manifest-hid-lost-outputs](bugs/python-manifest-hid-lost-outputs.md) | A manifest hid that a Python task's outputs were lost |
+| [python-missed-files-beside-trees](bugs/python-missed-files-beside-trees.md) | A file beside a Tree or a Blob looked absent |
 | [python-objects-outside-a-task](bugs/python-objects-outside-a-task.md) | Python's blobs and trees emptied, overwrote, dropped and leaked files |
+| [python-output-in-the-working-folder-is-dropped](bugs/python-output-in-the-working-folder-is-dropped.md) | A Python item's output in its working folder is dropped if its input is in a subfolder |
 | [python-outputs-were-dropped](bugs/python-outputs-were-dropped.md) | A native Python task succeeded without its outputs |
+| [python-quoted-path-failed-every-task](bugs/python-quoted-path-failed-every-task.md) | A quoted path in /usr failed every native Python task |
 | [python-retries-did-nothing](bugs/python-retries-did-nothing.md) | `retries` never retried a native Python task's exception |
 | [python-took-unsent-for-absent](bugs/python-took-unsent-for-absent.md) | A Python task took what was not sent for absent |
+| [rack-rule-stops-a-farm-without-a-word](bugs/rack-rule-stops-a-farm-without-a-word.md) | The rule about racks stopped things without saying so |
 | [read-only-disk-hides-its-copies](bugs/read-only-disk-hides-its-copies.md) | A node that starts on a read-only disk serves none of its copies |
 | [real-times-leave-out-symlinks-and-the-image](bugs/real-times-leave-out-symlinks-and-the-image.md) | `--times real` left out symlinks, folders and the image |
 | [rebooting-machine-fails-task](bugs/rebooting-machine-fails-task.md) | A machine that kept rebooting could fail a task on each of its nodes in turn |
@@ -854,6 +882,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [renew-replaces-a-symlink](bugs/renew-replaces-a-symlink.md) | `kiln cluster renew FILE` replaced a symlink, and left the credential that it led to |
 | [renew-reports-a-node-it-never-reached](bugs/renew-reports-a-node-it-never-reached.md) | `cluster renew` listed a node that was down, if another had its address |
 | [renewed-twin-repeats-its-sibling](bugs/renewed-twin-repeats-its-sibling.md) | A finished child ran again because an equal one was renewed |
+| [repair-takes-one-machine-for-two-racks](bugs/repair-takes-one-machine-for-two-racks.md) | Repair and drains took one machine for two racks |
 | [repeated-spend-charged-twice](bugs/repeated-spend-charged-twice.md) | A task's write was charged twice, and could fail with `over_quota` |
 | [replaced-leader-shows-an-old-view](bugs/replaced-leader-shows-an-old-view.md) | `kiln tasks` showed a job as running just after a join had said that it succeeded |
 | [replaced-machine-boots-and-shuts-out-the-new](bugs/replaced-machine-boots-and-shuts-out-the-new.md) | After a replaced machine had booted once more, the node's new process was shut out for good, and said nothing |
@@ -884,7 +913,10 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [restart-with-a-cut-link-locks-users-out](bugs/restart-with-a-cut-link-locks-users-out.md) | After a restart, one cut link between two leaders locked every user out |
 | [restarted-parent-pays-twice](bugs/restarted-parent-pays-twice.md) | A parent that was restarted between two children paid twice for what it gave them |
 | [restarted-retry-fires-its-timeout-early](bugs/restarted-retry-fires-its-timeout-early.md) | A retry that restarted fired its timeout early |
+| [restarted-task-is-profiled-as-short](bugs/restarted-task-is-profiled-as-short.md) | A long task that had been restarted was started last in the next job |
 | [restore-fails-with-another-credential](bugs/restore-fails-with-another-credential.md) | `restore --credential` could not fill an emptied cluster |
+| [restore-lets-in-whom-the-folder-never-heard-of](bugs/restore-lets-in-whom-the-folder-never-heard-of.md) | A recovery let in people and nodes whose revocation the folder had never heard of |
+| [restore-locks-out-nodes-without-a-replica](bugs/restore-locks-out-nodes-without-a-replica.md) | A restore ended the credentials of planned nodes that had no replica |
 | [restore-puts-back-a-lifted-quota](bugs/restore-puts-back-a-lifted-quota.md) | A restore put back a quota that had been lifted |
 | [restore-refuses-a-node-with-a-new-credential](bugs/restore-refuses-a-node-with-a-new-credential.md) | A restore refused a farm whose node had been invited again |
 | [restore-revives-a-credential-revoked-elsewhere](bugs/restore-revives-a-credential-revoked-elsewhere.md) | A restore brought back a credential that was revoked from another folder |
@@ -946,6 +978,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [short-build-path-uploads-generated-keys](bugs/short-build-path-uploads-generated-keys.md) | A short build path uploaded generated keys |
 | [signal-fails-a-rename](bugs/signal-fails-a-rename.md) | A signal failed a native program's `rename` (*partly*) |
 | [signal-fails-the-start-of-a-sandbox](bugs/signal-fails-the-start-of-a-sandbox.md) | A signal could fail the start of a sandbox |
+| [silent-shard-keeps-slots-idle](bugs/silent-shard-keeps-slots-idle.md) | A silent shard kept the farm's slots idle |
 | [simulation-misjudges-a-shard-forced-to-one](bugs/simulation-misjudges-a-shard-forced-to-one.md) | Six simulated seeds failed after a shard was forced down to one replica |
 | [slow-handover-shortens-a-parents-clock](bugs/slow-handover-shortens-a-parents-clock.md) | A restarted parent's clock loses the time that its attempt takes to reach a node |
 | [slow-newcomer-keeps-a-dead-replica-from-being-replaced](bugs/slow-newcomer-keeps-a-dead-replica-from-being-replaced.md) | A replica on a link of under 3 Mbit/s never catches up, and while it is a newcomer no dead replica is replaced |
@@ -1014,9 +1047,11 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [timed-parents-of-two-users-evict-each-other](bugs/timed-parents-of-two-users-evict-each-other.md) | Two users' parents that waited with timers evicted each other for ever |
 | [timeout-on-a-shared-task-spins-for-ever](bugs/timeout-on-a-shared-task-spins-for-ever.md) | A timeout on clones of one task spun for ever |
 | [timer-beats-children-that-were-in-time](bugs/timer-beats-children-that-were-in-time.md) | A timer beat children that had ended in time, if their parent was away at the deadline |
+| [timer-beats-earlier-children-in-an-ordered-stream](bugs/timer-beats-earlier-children-in-an-ordered-stream.md) | A timer beat earlier children that were read from an ordered stream |
 | [timer-starts-late-and-a-late-child-wins](bugs/timer-starts-late-and-a-late-child-wins.md) | A timer, a cancel and a wait all queued behind an earlier spawn's arguments |
 | [times-before-1970-compare-equal](bugs/times-before-1970-compare-equal.md) | Times before 1970 compared equal |
 | [timestamp-macro-gives-a-made-up-date](bugs/timestamp-macro-gives-a-made-up-date.md) | `__TIMESTAMP__` gave a made-up date |
+| [token-and-old-disk-make-a-credential](bugs/token-and-old-disk-make-a-credential.md) | A used token and a copy of a disk made the node's credential again |
 | [touched-stamp-still-writes](bugs/touched-stamp-still-writes.md) | A step whose stamp had been touched still wrote its files |
 | [transient-node-forgotten-by-some-shards](bugs/transient-node-forgotten-by-some-shards.md) | Jobs failed with `no_eligible_node`, or waited, according to their shard |
 | [transient-nodes-task-runs-without-end](bugs/transient-nodes-task-runs-without-end.md) | A transient node's task runs without end |
@@ -1077,6 +1112,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [venv-image-fails-a-retry-on-another-runner](bugs/venv-image-fails-a-retry-on-another-runner.md) | A virtual environment's image failed a retry on another runner |
 | [venv-image-uploads-private-files](bugs/venv-image-uploads-private-files.md) | A virtual environment's image had private files |
 | [very-old-disk-loses-joined-jobs-and-pins](bugs/very-old-disk-loses-joined-jobs-and-pins.md) | A very old disk forked a shard, and the intact replicas joined the fork |
+| [wait-for-a-permit-shown-as-fetching](bugs/wait-for-a-permit-shown-as-fetching.md) | `kiln why` showed a wait for a permit as a wait for data |
 | [wait-says-ready-beside-a-replica-that-cannot-catch-up](bugs/wait-says-ready-beside-a-replica-that-cannot-catch-up.md) | `cluster wait` said ready beside a replica that was far behind on a slow link |
 | [waiting-job-loses-its-licence-seat](bugs/waiting-job-loses-its-licence-seat.md) | A parked parent lost its licence seat |
 | [wasi-program-gets-the-first-value](bugs/wasi-program-gets-the-first-value.md) | A WASI program got the first of two values of a variable |

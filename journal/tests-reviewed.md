@@ -120,3 +120,28 @@ Nobody but their authors has read the changed tests of Python, backups, `kiln ex
 | Three of the model's `check_breaks` use `TRUSTING` | **Less strict.** They no longer show that those rules are needed in the design that ships. Not repaired. |
 | `borrowing.rs`, and the rest | As strict or stricter. The accounts' tests admit more, under the same bound on the disks. |
 | [Fifteen adapted scripts](ninja-uploads.md) | Thirteen judge the same harm. The one about `--list-files` passes on a note that a file cannot be foreseen. The one about a tarball adds `--upload '**'`, so it no longer tests the default. |
+
+## Sixth review: the busy farm's changes
+
+Each change to an existing test, checker or simulation from 175b2d96 to baa399a3 was read independently, and none was run. Of the eleven deleted scripts, each summary was read beside the tests that replace it, and three verdicts too.
+Nine checks are weaker, and come first, the worst at the top. None has been repaired yet.
+
+| Change | Verdict, and what it would miss | Repair |
+|---|---|---|
+| `lost_its_lease` in `testing/faults/src/check/nothing_lost.rs` | **Weaker.** It excuses an attempt that offered nothing and stopped 6.9 to 8.6 s after any fault of two nodes began. It asks neither why the guest stopped, nor whether its shard lost a quorum, nor for how long: its own test excuses a cut of 1 s. So [a finished task that is given up](bugs/finished-task-is-given-up-with-its-lease.md) passes in that window, and so does a lease that ends long after the quorum is back. | Have the trace's `stop` say why, and excuse only an ended lease. Ask that the shard was really without a leader for most of it. Make the cut of 1 s a case that must be reported. |
+| `--keep-credentials` in `a_cluster_that_replaces_another_*`, and the deleted script `revoked-node-gets-back-in-after-a-restore-from-the-folders-copy` | **Weaker.** Both cluster tests of `plan --replacing` now give the flag, so neither reaches the branch for it in `endings_of_nodes`. That was the script's case. Its replacement restores in place. A default restore onto new machines could let the stolen node in, or lock the new ones out. | Add the script's case to `team/revoked.rs`: replace from an old copy of the folder, with no flag. |
+| `--keep-credentials` in `all_that_a_restore_counts_is_whole_through_seeded_faults` | **Weaker.** It checks the data as before. But its kills no longer meet the default restore of an empty cluster, which rewrites `operator.pem` and ends credentials in several steps. A kill between those could lock the operator out unseen. | Run it without the flag too, and add the users again before comparing. |
+| `trust.share_secrets`, added to what a node may call in `strangers/methods.rs` | **Weaker.** The list had kept nodes to `trust.redeem`. The new handler does not look at its caller, so any node can read, replace or erase the secret of an invitation whose id it has, and can crowd out all the others. No test names this call. | Serve it only to shard 0's replicas, and test that a worker is refused. |
+| `dead_relays_break_their_streams_*` in `crates/net/tests/relays.rs` | **Weaker.** The stream had to end, and now may end or go on. Only a hang or a wrong number fails. `moves.rs` does not make up for it, since it fails one relay at a time, and not over TLS. A move that always fails over TLS, or when both relays die, would pass. | Stop both at once in `moves.rs`, and demand no gap. Over TLS, repeat with a new farm until a stream goes on, a bounded number of times. |
+| The deleted script `leader-cut-from-workers-hangs-jobs-only-with-relays` | **Weaker.** It demanded that 16 jobs succeed. Its replacement in `testing/sim/src/leaders.rs` runs no job, and asks only for another leader. Jobs that still hung after the hand-over would pass. | Submit jobs to both shards after the cut, and demand that they end. |
+| `cache(true)` in `testing/guests/audit/src/commands.rs` | **Weaker for the default.** Reuse that is asked for is checked as before. But the harness's parents no longer spawn a plain `Command`, whose arguments the node now rewrites and whose reuse follows new rules. A stale result or a failed replay there would pass the harness. | Add a route through a parent that does not ask. |
+| `a_leader_that_is_paused_briefly_and_often_is_replaced` | **Narrower.** It was expected to fail, and passes now that it runs jobs throughout the first 45 s. A leader [without jobs is not tried](bugs/hung-or-slow-leader-is-not-replaced.md), so the old case is not fixed, yet its known issue has gone. Nothing shows what a shard with occasional jobs does. | Add a case with a short job every few seconds. If it fails, expect that, and restore the known issue. |
+| `hosts_that_were_silent_are_waited_for_again_*`, moved to `crates/kv/src/client/tests.rs` | **Slightly narrower.** The times and assertions are the same, but its client is now a host. It had been a worker that fell back from its relay, and such a worker could now go on taking slow hosts for silent. | Run it with `includes_client` false too, and a relay that fails. |
+| The other uses of `--keep-credentials` | As strict. They check the same people and revocations, which only this flag now keeps. New tests cover the default in a restore in place and in a forcing. | None. |
+| The two deleted tests of the folder's mark and seal | Nothing is lost. The mechanism has gone, since no folder is trusted to be whole. The cluster's test of an old copy remains. | None. |
+| Handing back, and `state/offers.rs` | As strict. `slots/crowding.rs` had no tests. The five of offers are in `state/places.rs`. A silent leader's offer now ends with its permit and not after a second, which two tests check. | None. |
+| `crates/shard/tests` | Stricter. `rush.rs` allows 1.05 attempts a task on nodes of one slot, and not 1.08. The rig gives the same wake delays by another interface, and adds no lateness unless a test asks. | None. |
+| `testing/sim/src/tap.rs` | As strict. The clock's new allowance is zero outside the two new scenarios. The tap queues 64 events and not one, and still compares every entry. | None. |
+| The tests of open bugs in `native/open.rs`, `native/python/mod.rs`, `tools.rs` and the SDK's `open.rs` | As strict or stricter. Each old case now has an ordinary test, though that of `cp -a` demands a refusal and not a copy. What remains of those bugs has new tests or scripts. | None. |
+| The other nine deleted scripts | Each has a test in CI that aims at its cause. The last bit of a sine is still open, and has a test that shows it. | None. |
+| The tests of the scheduler, slots, hints, store, manifest and circuits, `like_linux.py`, `plain.py`, `store-sim` and `formats.txt` | They follow a changed interface or format, or add cases. No limit or seed was eased. | None. |

@@ -22,3 +22,4 @@ Leaving the key out was the alternative, but an alias that is given its default 
 - A key passes if anything else in the arguments has a field or a key of that name.
 - A join with another type is not checked. That type need not be `Serialize`, so a field that is only written cannot be told from a misspelt one.
 - Which of two variants that both fit was meant cannot be decided by any reader, since the two values have the same JSON.
+- A map with no known key passes if the arguments also hold a struct without fields. Refusing it broke `an_infinity_does_not_pick_the_variant_that_would_drop_it`.

@@ -5,7 +5,8 @@
 //! the step was sent is copied before it starts here. The copy is dropped if the step leaves the file alone.
 
 use std::{
-    fs, io,
+    fs,
+    io::ErrorKind::{InvalidInput, NotADirectory, NotFound, PermissionDenied},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     time::{Duration, Instant},
@@ -70,10 +71,11 @@ impl Safekeeping {
             let to = copy_of(&folder, place);
             let made = to.parent().map_or(Ok(()), fs::create_dir_all);
             match made.and_then(|()| fs::copy(place, &to)) {
+                // It has gone, is private, or has been replaced by something that is no file.
                 Err(it)
                     if matches!(
                         it.kind(),
-                        io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied
+                        NotFound | PermissionDenied | InvalidInput | NotADirectory
                     ) => {}
                 copied => _ = copied.at(place)?,
             }
@@ -115,7 +117,7 @@ fn copy_of(folder: &TempDir, place: &str) -> PathBuf {
 }
 
 /// The project's files that have changed or been moved since `since_ns`, and when. It leaves out what steps
-/// make, Git's own files and build folders.
+/// make, Git's own files, build folders and tagged caches.
 fn arrivals(project: &Project, since_ns: i64) -> Vec<(String, i64)> {
     let homes = project.top.clone().map_or_else(|| homes(project), |top| vec![top]);
     let is_outermost =
@@ -151,5 +153,6 @@ fn arrivals(project: &Project, since_ns: i64) -> Vec<(String, i64)> {
 fn is_no_ones_work(project: &Project, folder: &str) -> bool {
     let is_build_folder =
         || !is_within(&project.folder, folder) && Path::new(folder).join(".ninja_log").exists();
-    folder == project.folder || folder.ends_with("/.git") || is_build_folder()
+    let is_cache = || Path::new(folder).join("CACHEDIR.TAG").exists();
+    folder == project.folder || folder.ends_with("/.git") || is_build_folder() || is_cache()
 }

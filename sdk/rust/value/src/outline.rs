@@ -115,6 +115,8 @@ pub(crate) fn unwritten_keys<'de>(
     // A key that is not text is noted as empty.
     let written =
         BTreeSet::from_iter(names.chain(copy.keys.iter().map(|it| &it[..])).chain([&[][..]]));
+    let has_struct_without_fields =
+        copy.empty_structs.iter().any(|&name| structs.keys().all(|it| it.name != name));
     let mut unwritten = BTreeMap::new();
     for given in buffered {
         let (known, unknown): (Vec<&[u8]>, _) = given.iter().partition(|it| written.contains(*it));
@@ -124,7 +126,8 @@ pub(crate) fn unwritten_keys<'de>(
         let fields = BTreeSet::from_iter(fitting.flatten().copied());
         let missing = fields.iter().copied().filter(|it| !known.contains(&it.as_bytes()));
         let missing = BTreeSet::from_iter(missing);
-        if fields.is_empty() || !missing.is_empty() {
+        let has_all = known.is_empty() && has_struct_without_fields;
+        if !has_all && (fields.is_empty() || !missing.is_empty()) {
             unwritten.extend(unknown.into_iter().map(|key| (key, missing.clone())));
         }
     }

@@ -518,7 +518,10 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
         map.end_map()
     }
 
-    fn serialize_struct(self, name: &'static str, _: usize) -> Result<Compound<'e, 'a>> {
+    fn serialize_struct(self, name: &'static str, len: usize) -> Result<Compound<'e, 'a>> {
+        if self.plan.is_outlined && len == 0 {
+            self.summary.empty_structs.push(name);
+        }
         self.begin(EMPTY_MAP, name)
     }
 

@@ -57,6 +57,8 @@ pub(crate) struct Summary {
     pub(crate) outline: Outline,
     /// Those keys of its maps that are text, on the same request. A flattened struct's fields are among them.
     pub(crate) keys: Vec<Vec<u8>>,
+    /// The names of the structs that wrote no field, on the same request.
+    pub(crate) empty_structs: Vec<&'static str>,
     /// How many handles it holds as handles, and not in an untyped value.
     pub(crate) typed_handles: usize,
     pub(crate) has_f32s: bool,
