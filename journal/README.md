@@ -1109,6 +1109,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [utf-16-ignore-file-excludes-nothing](bugs/utf-16-ignore-file-excludes-nothing.md) | A `.kilnignore` that was saved as UTF-16 excluded nothing |
 | [uv-lock-installs-a-namesake](bugs/uv-lock-installs-a-namesake.md) | A `uv.lock` installed a namesake from the default index |
 | [valid-arguments-refused](bugs/valid-arguments-refused.md) | `kiln run` refused four kinds of argument that the documents allow (*partly*) |
+| [vast-output-is-restored-after-what-does-not-fit](bugs/vast-output-is-restored-after-what-does-not-fit.md) | A job with a vast but repetitive output was restored after a pin that did not fit |
 | [venv-image-fails-a-retry-on-another-runner](bugs/venv-image-fails-a-retry-on-another-runner.md) | A virtual environment's image failed a retry on another runner |
 | [venv-image-uploads-private-files](bugs/venv-image-uploads-private-files.md) | A virtual environment's image had private files |
 | [very-old-disk-loses-joined-jobs-and-pins](bugs/very-old-disk-loses-joined-jobs-and-pins.md) | A very old disk forked a shard, and the intact replicas joined the fork |

@@ -1,5 +1,7 @@
 //! Walks a backup's records. Each is visited once, however many objects share it and however deep they are.
 
+use std::collections::HashSet;
+
 use kiln_format::Hash;
 
 use crate::{
@@ -7,6 +9,9 @@ use crate::{
     record::{Kind, Page, Record},
     records::Records,
 };
+
+/// The least that a record counts for.
+const RECORD_BYTES: u64 = 256;
 
 /// What the walks have found of a record.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,7 +51,22 @@ impl Records {
         }
     }
 
-    /// The same for a job's record, and all its objects.
+    /// Whether the distinct records under `roots` come to less than `most_bytes`. It reads no chunk.
+    pub fn is_smaller(&mut self, mut roots: Vec<Hash>, most_bytes: u64) -> bool {
+        let (mut seen, mut size_bytes) = (HashSet::new(), 0);
+        while size_bytes < most_bytes
+            && let Some(hash) = roots.pop()
+        {
+            let Some(place) = self.place(&hash).filter(|_| seen.insert(hash)) else { continue };
+            size_bytes += RECORD_BYTES.max(place.plain_bytes.into());
+            if !matches!(place.kind, Kind::Chunk) {
+                roots.extend(self.get(&hash).into_iter().flat_map(|it| it.children()));
+            }
+        }
+        size_bytes < most_bytes
+    }
+
+    /// The same as [`Self::is_whole`] for a job's record, and all its objects.
     pub fn has_job(&mut self, job: &SavedJob) -> bool {
         job.record.as_ref().is_some_and(|record| {
             record.pages.iter().filter(|page| !self.is_whole(page.0.into())).count() == 0
@@ -80,7 +100,6 @@ impl ChildrenFirst {
 
     /// About `size_bytes` of records, or none at the end. Returns `None` if one is no longer sound.
     pub fn next(&mut self, records: &mut Records, size_bytes: u64) -> Option<(Vec<Record>, u64)> {
-        const RECORD_BYTES: u64 = 256;
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         while batch_bytes < size_bytes
             && let Some(step) = self.stack.pop()

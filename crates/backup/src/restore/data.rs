@@ -55,6 +55,16 @@ impl Item<'_> {
         ((1 + self.size_bytes() / SMALL_BYTES).ilog(4), matches!(self, Self::Pin(_)))
     }
 
+    /// Its class, but the smallest if it only repeats a little data, since it then needs little room.
+    fn rank(self, records: &mut Records) -> (u32, bool) {
+        let roots = match self {
+            Self::Pin(pin) => vec![pin.handle.hash],
+            Self::Job(job) => job.objects().map(|it| it.hash).collect(),
+        };
+        let (size, is_pin) = self.class();
+        (if size == 0 || records.is_smaller(roots, SMALL_BYTES) { 0 } else { size }, is_pin)
+    }
+
     /// A shard lists its jobs in the order in which it took them in. Pins that last longer come first.
     fn turn(self) -> u64 {
         match self {
@@ -89,7 +99,7 @@ pub(super) async fn restore(
     let Contents { pins, jobs, mut missing } = contents;
     let mut items =
         Vec::from_iter(jobs.iter().map(Item::Job).chain(pins.into_iter().map(Item::Pin)));
-    items.sort_by_cached_key(|it| (it.class(), it.turn()));
+    items.sort_by_cached_key(|it| (it.rank(records), it.turn()));
     let present = (jobs::pinned(client).await?, pins::present(client).await?);
     let upload = client.store().upload_records().await?;
     let mut sender = Sender { client, records, upload, progress };
