@@ -137,7 +137,7 @@ These ran in turn on 32 quiet cores, cold, with seeds 97100 to 97102. Every answ
 
 ## What stands in the way
 
-- **The release's leader is short of processor time.** In the third busy run its shard's median everyday job took 22 s, where the other shards' took 5 to 7. Its four-core machine was 92% busy or taken by the host, and Kiln's threads had under half of it. With eight cores, the p99 fell from 9 to 27 s to 2 to 3 s. So the next step is fewer messages for each task, and small jobs' commits ahead of a release's.
+- **The release's leader is short of processor time.** In the third busy run its shard's median everyday job took 22 s, where the other shards' took 5 to 7. Its four-core machine was 92% busy or taken by the host, and Kiln's threads had under half of it. With eight cores, the p99 fell from 9 to 27 s to 2 to 3 s. On those machines a leader's main thread used at most 0.75 of a core, and at least two cores stayed idle. So the next step is fewer messages for each task, and small jobs' commits ahead of a release's.
 - **A task still costs 19 to 33 ms on one machine,** so those 32 cores are full. Looking up only the tasks that are about to be placed, cheaper cold fetches and pack reports were not tried.
 - **`rush` and the quiet p99 did not meet their targets,** and nothing was aimed at them. At 6c5badbd, `rush`'s last release waited 91 s for a slot for its longest leaf.
 - **Not run on this code:** a starved leader or twice the farm's load at this size, full-size data on 1,020 nodes, the two small reproductions on quiet cores, and workloads of other shapes.

@@ -4,6 +4,8 @@
 
 **Cause.** Only receipts knew of machines that name several racks. Repair, drains and the status built their list of live nodes by another constructor.
 
-**Fix.** That constructor looks for such machines too.
+**Fix.** That constructor looks for such machines too, so the status counts those packs and the drain is refused.
+
+**Still open.** Repair does not mend them: with `--repair`, [the script](../../testing/known-bugs/slow/drain-and-repair-put-all-copies-in-one-rack) still lost 2 of 40 files. That was not traced.
 
 **Test:** `a_machine_that_names_two_racks_is_not_a_second_rack_for_repair`.
